@@ -3,6 +3,7 @@
 ## The problem
 
 Whole images of the machines pass for current. The replicas can check a guarded channel's secret, but nothing told them of an adopted channel's, and nothing told the node that its store had gone back or had two histories.
+[Marks](marks.md) now refuse all but images from a window of a second, and this is what guards that window.
 Three scenes showed it: a freeze at a revoked commitment, a lost write, and a store on which no node could start. The options that were not chosen were judged by reading.
 
 ## Doubts
@@ -32,9 +33,18 @@ A long run on images overwrites or erases every stray entry, so the evidence has
 
 A commit of guarded channels alone does not wait for its mark, since the cluster's records expose a manager that lacks it.
 
-A three-way merge of the two histories needs their common ancestor, which the real one has mostly erased. So only a run that has moved no channel is merged, from its own entries. Its manager and monitors are dropped, and the node's own keys are written again.
-If it holds an adopted peer's proof, the node still recovers, but from the real history.
-A recovery drops both managers anyway, so a short run that has moved a channel is merged for that alone, with the monitors that it has taken further. Letting it use all 2,048 pages would spend the ids of one among 1,000 nodes in eight blackouts.
+These marks are values in the store, and have nothing to do with the replicas' marks in the bucket.
+
+### Merging them, which was removed
+
+A three-way merge of the two histories needs their common ancestor, which the real one has mostly erased. So 0.6.0 put each run after a blackout *on trial*: it erased nothing and wrote under ids of its own, for 2,048 pages, or 512 once it had moved a channel.
+When the real disks returned, a trial was *grafted* onto their history, with the monitors that it had taken further.
+
+That had six bugs of its own, and three were still open: a second boot, two trials of which the later had acted, and any long run. The last has no fix, since the node must reuse old pages' room some time. Each blackout also spent ids, which are never freed.
+With marks, images either never serve, or serve and have the real disks refuse. Two histories then meet only if an operator starts a real disk beside serving images. So the node only notices a fork, and stops. Commit c9cc22bf is the last that merges.
+
+A fork used to end a doubt, since it showed that the real disks were back. It now shows only that one of them has rejoined from the images, so the doubt stays.
+A store that 0.6.0 left on trial, or has grafted, opens as it is. One with two histories that are not yet grafted opens only for a recovery.
 
 ## A rollback under the node
 

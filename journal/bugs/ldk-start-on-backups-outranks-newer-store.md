@@ -15,3 +15,5 @@ Such a run is grafted onto the real history, and the node goes on with both hist
 **Cost.** One more put, after the entry's. The node's own writes wait for it, and so does each commit of a node with adopted channels.
 
 **What is left.** A node that has acted on the images [must recover from one history](ldk-two-acting-histories-keep-one.md). Two histories choose the same mark once in 393,216 forks, if each began an era before its first write.
+
+**Since then.** Two histories [are no longer merged](../ldk-images.md#merging-them-which-was-removed), and each set of disks keeps its own.

@@ -12,3 +12,5 @@
 **Fix.** The node counts what the cluster holds for a trial. It ends the trial before the write that would take that to nine tenths of its quota, or of the one that the cluster grants. A large write first waits for the erasures.
 
 **Cost.** A store that full [keeps only one history](ldk-two-acting-histories-keep-one.md) after a run on images.
+
+**Since then.** [Trials are gone](../ldk-images.md#merging-them-which-was-removed), so a removal always frees its room.

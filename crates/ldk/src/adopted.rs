@@ -220,7 +220,7 @@ impl Adoption {
                 return None;
             }
             patience = CLOSING_PATIENCE;
-            self.store.commits.appender.log().end_trial();
+
             let ticket = self.store.append(CLOSING_NAMESPACE, &key, encode_note(&name));
             closing.insert(key.clone(), Note { commitment, ticket });
         }

@@ -32,8 +32,7 @@ pub(crate) fn recover(cluster: &Cluster, store: &Store, commits: &Arc<Commits>) 
     let open = channels.iter().map(|(record, _)| record).filter(|record| needs_close(record));
     let open: Vec<_> = open.map(|record| record.id.id).collect();
     let was_told = channels.iter().any(|(record, _)| record.is_in_doubt());
-    // A fork shows that the real disks are back, and that the doubt was about their images.
-    let mut is_in_doubt = !commits.is_forked() && Standing::doubts_cluster(store, was_told)?;
+    let mut is_in_doubt = Standing::doubts_cluster(store, was_told)?;
     if is_in_doubt {
         let commits = commits.clone();
         is_in_doubt = cluster.block_on(async move |_| commits.may_be_rolled_back().await)?;

@@ -32,7 +32,7 @@ impl Desk {
         Ok(())
     }
 
-    /// A page that is written on images outranks the real disks' for good, so the peers get their say first.
+    /// The machines may be images from the window, so the peers get their say before anything is built on them.
     pub fn hold_writes_after_a_blackout(self: &Arc<Self>) {
         if !self.tidings.lock().awaits_proof {
             return;
@@ -52,8 +52,7 @@ impl Desk {
         });
     }
 
-    /// The node may have been compared with those stores, or read from them, so it must not go on with the real ones.
-    /// It stays up until they are back, since each has to answer for its proofs too.
+    /// A proof is final, and the replica that has it tells the others, so the node need not stay up.
     pub async fn end_after_a_rollback(self: Arc<Self>) -> Result<(), Error> {
         while !self.tidings.lock().is_behind {
             if self.commits.is_forked() {
@@ -66,9 +65,9 @@ impl Desk {
             self.hear_tidings().await?;
         }
         self.stop_signing();
-        let text = "the cluster is proven to be behind, so the node signs nothing until its next start";
+        let text = "the cluster is proven to be behind, so the node signs nothing more";
         self.news.tell(Notice::Alarm { text: text.to_owned() });
-        self.cluster.insist(client::Writer::confirm).await?;
+
         self.news.tell(Notice::Behind { channel: LdkChannelId::new_zero() });
         Ok(())
     }

@@ -4,10 +4,10 @@ use lightning::{io::ErrorKind, util::persist::KVStoreSync};
 
 use crate::{ClusterStore, StartError, convert::LdkChannelId, node_store::Store, store::Ticket};
 
-pub(crate) const NAMESPACE: &str = "quorumwatch_standing";
+const NAMESPACE: &str = "quorumwatch_standing";
 const KEY: &str = "standing";
 /// A key of its own, so that no commit which is under way can overwrite it.
-pub(crate) const PROOF_KEY: &str = "proven_old";
+const PROOF_KEY: &str = "proven_old";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(crate) enum Standing {

@@ -44,15 +44,14 @@ pub enum StartError {
     NotMovedIn(usize),
     #[error(
         "a peer has proved the node's state old, and the cluster may be as old, so a recovery could publish revoked \
-         commitments of {} channels, such as {}: bring the replicas' real disks back, or have the peers close \
-         those channels", .0.len(), .0[0]
+         commitments of {} channels, such as {}: have the peers close those channels", .0.len(), .0[0]
     )]
     ClusterInDoubt(Vec<ChannelId>),
     #[error("a recovery of the node's store has not finished: ask the guard to recover again")]
     RecoveryUnfinished,
     #[error(
-        "a node has run on images of the replicas' machines, and its store lacks what the real disks had: ask the \
-         guard to recover, which closes every channel"
+        "the store has two histories, because a node has run on images of the replicas' machines: keep every disk, and \
+         ask the guard to recover, which closes every channel and keeps one history at most"
     )]
     Forked,
     #[error(

@@ -18,6 +18,7 @@ pub mod payments;
 pub mod scene;
 pub mod services;
 pub mod signing;
+pub mod twins;
 pub mod world;
 
 pub mod tcp {

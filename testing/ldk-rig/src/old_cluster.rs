@@ -1,9 +1,9 @@
 //! Every machine is rolled back to a whole image, and none of them can tell.
 
-use std::{fs, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
-use client::{Error, Refusal};
+use client::{Decision, Error, Refusal, Status};
 use quorumwatch_ldk::{Guard, Notice, StartError};
 use trace::Op;
 
@@ -11,6 +11,7 @@ use crate::{
     by_hand, chain, closes,
     disk::Image,
     payments::{Hop, Path},
+    twins,
     world::World,
 };
 
@@ -31,47 +32,98 @@ pub fn black_out(world: &mut World<Guard>) -> Result<()> {
     await_readiness(world)
 }
 
-/// The replicas are off afterwards. No mark has landed since the images, so nothing can tell.
+/// The replicas are off afterwards, and their real disks are kept. No mark has landed since the images, so nothing can
+/// tell, unless this is [a twin](crate::twins).
 pub fn restore_images(world: &mut World<Guard>) -> Result<()> {
     world.books.expects_closes = true;
-    on_all(world, |replica| Op::PowerOff { replica })?;
-    on_all(world, |replica| Op::Restore { replica })?;
-    world.cluster.restore_marks()
+    twins::take_over(world)?;
+    power_off_and_restore(world)?;
+    world.cluster.restore_marks()?;
+    keep_real_disks_at_hand(world)
 }
 
-/// Runs the replicas on the images, and keeps their real disks for [`bring_real_disks_back`].
-pub fn swap_in_images(world: &mut World<Guard>) -> Result<()> {
-    let at = |name| world.cluster.bundle(wire::Member::Node).with_file_name(name);
-    let [snapshots, images, real] = ["snapshots", "images", "real"].map(at);
+fn folders(world: &World<Guard>) -> [PathBuf; 3] {
+    ["snapshots", "images", "real"].map(|name| world.cluster.bundle(wire::Member::Node).with_file_name(name))
+}
+
+pub(crate) fn power_off_and_restore(world: &World<Guard>) -> Result<()> {
+    let [snapshots, images, real] = folders(world);
+    on_all(world, |replica| Op::PowerOff { replica })?;
     fs::rename(&snapshots, &images)?;
     back_up(world)?;
     fs::rename(&snapshots, &real)?;
     fs::rename(&images, &snapshots)?;
+    on_all(world, |replica| Op::Restore { replica })
+}
+
+/// The next restore is of those.
+pub(crate) fn keep_real_disks_at_hand(world: &World<Guard>) -> Result<()> {
+    let [snapshots, _, real] = folders(world);
+    fs::remove_dir_all(&snapshots)?;
+    Ok(fs::rename(real, snapshots)?)
+}
+
+pub fn swap_in_images(world: &mut World<Guard>) -> Result<()> {
     restore_images(world)?;
-    fs::rename(&snapshots, &images)?;
-    fs::rename(&real, &snapshots)?;
     on_all(world, |replica| Op::Start { replica })
 }
 
-/// One at a time, as the runbook says.
-pub fn bring_real_disks_back(world: &mut World<Guard>) -> Result<()> {
-    let is_serving = !is_proven_behind(world);
+/// All five at once, and the operator attests them. Returns false if they refuse, because the images have voted.
+/// A second call brings the images back as they were left.
+pub fn bring_real_disks_back(world: &mut World<Guard>) -> Result<bool> {
+    if lab::is_ready(world.cluster.observer()) {
+        world.cluster.await_marks()?;
+    }
+    power_off_and_restore(world)?;
+    keep_real_disks_at_hand(world)?;
+    on_all(world, |replica| Op::Start { replica })?;
+    let mut exposed = 0;
+    world.run_until("the real disks to serve or refuse", |world| {
+        let (observer, statuses) = (world.cluster.observer(), statuses(world));
+        exposed = statuses.iter().filter(|status| status.recovery.marks.is_exposed).count();
+        for status in statuses.iter().filter(|status| status.recovery.awaits_attest) {
+            status
+                .recovery
+                .run
+                .into_iter()
+                .for_each(|run| drop(observer.decide(status.replica, Decision::Attest { run }).wait()));
+        }
+        exposed >= 3 || lab::is_ready(observer)
+    })?;
+    Ok(exposed < 3)
+}
+
+/// Of those that answer.
+pub fn statuses(world: &World<Guard>) -> Vec<Status> {
+    pollster::block_on(world.cluster.observer().status()).into_iter().flatten().collect()
+}
+
+/// No replica serves, and none publishes a commitment, whatever the operator orders.
+pub fn expect_refusal(world: &mut World<Guard>, channels: &[client::ChannelId]) -> Result<()> {
+    let chain = world.cluster.clone();
+    let pooled = || chain.chain().node(async |node| node.mempool_info().await).map(|it| it.transactions);
+    let before = pooled()?;
+    for id in channels {
+        ensure!(world.cluster.observer().close(*id, 6).wait().is_err(), "the cluster has frozen a channel");
+    }
+    world.run_for(TO_SAVE * 4)?;
+    ensure!(!lab::is_ready(world.cluster.observer()), "a replica serves");
+    ensure!(pooled()? <= before, "something was published");
+    Ok(())
+}
+
+/// One at a time beside images that serve, which the runbook forbids. Each rejoins from them, and their values merge.
+pub fn mix_real_disks_in(world: &mut World<Guard>) -> Result<()> {
     for replica in 0..5 {
         [Op::PowerOff { replica }, Op::Restore { replica }, Op::Start { replica }]
             .iter()
             .try_for_each(|op| world.cluster.apply(op))?;
         world.run_until("the real disk to copy", |world| {
-            let statuses = pollster::block_on(world.cluster.observer().status());
-            statuses
-                .iter()
-                .all(|status| status.as_ref().and_then(|it| it.lag_ms).is_some_and(|lag| lag <= 1000))
+            statuses(world).iter().filter(|status| status.lag_ms.is_some_and(|lag| lag <= 1000)).count() == 5
         })?;
-        // Beside images that serve it counts as lost, and has copied only once it has rejoined.
-        if is_serving {
-            await_readiness(world)?;
-        }
+        await_readiness(world)?;
     }
-    await_readiness(world)
+    Ok(())
 }
 
 pub fn await_readiness(world: &mut World<Guard>) -> Result<()> {
@@ -87,8 +139,7 @@ pub fn go_back(world: &mut World<Guard>) -> Result<(Path, Image)> {
     closes::pay(world, &mut path)?;
     closes::pay(world, &mut path)?;
     let image = world.back_up_and_crash_b()?;
-    restore_images(world)?;
-    on_all(world, |replica| Op::Start { replica })?;
+    swap_in_images(world)?;
     world.run_until("the replicas to be trusted", |world| {
         let status = |replica| world.cluster.observer().status_of(replica).wait();
         (0..5).all(|replica| status(replica).is_ok()) && world.cluster_id(&path.bc).is_ok()

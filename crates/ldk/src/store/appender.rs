@@ -110,16 +110,6 @@ impl State {
         Room { used_bytes: (in_log + self.queued_large_bytes + self.upload_bytes) as u64, ..self.room }
     }
 
-    /// Ends a trial that has no room for so many more bytes, and returns whether it has.
-    fn end_trial_for(&mut self, more_bytes: usize) -> bool {
-        let is_tight = |held| self.room.is_tight_at((held + more_bytes) as u64, self.warned.granted);
-        let is_due = self.log.bytes_on_trial().is_some_and(is_tight);
-        if is_due {
-            self.log.end_trial();
-        }
-        is_due
-    }
-
     /// Takes back the key's last upload if it has not begun, and returns the changes that were to go with it.
     fn withdraw(&mut self, key: &Key) -> Option<Vec<Change>> {
         let wanted = self.wanted.get_mut(key)?;
@@ -324,8 +314,7 @@ impl Appender {
                 let mut state = self.state.lock();
                 let Some(changes) = state.queue.take() else { continue };
                 state.last.0 += 1;
-                let more_bytes = state.queued_small_bytes;
-                state.end_trial_for(more_bytes);
+
                 (state.queued_small_bytes, state.queued_large_bytes) = (0, 0);
                 let keys = changes.iter().filter_map(Change::key);
                 state.replaced = keys.map(|key| (key.clone(), state.log.get(key))).collect();
@@ -388,7 +377,6 @@ impl Appender {
         loop {
             tokio::time::sleep(ROOM_PROBE).await;
             if self.room().is_refused {
-                self.log().end_trial();
                 self.saved(self.append(Vec::new())).await?;
             }
         }
@@ -402,9 +390,7 @@ impl Appender {
                 self.has_uploads.notified().await;
                 continue;
             };
-            if self.state.lock().end_trial_for(bytes.len()) {
-                self.make_room().await?;
-            }
+
             let mut blob = self.put_bulk(&bytes, if_full).await?;
             // The quota can shrink at any time, and an erasure can still be on its way.
             if matches!(blob, Err(Refusal::ValuesFull)) {
@@ -432,9 +418,8 @@ impl Appender {
         }
     }
 
-    /// Ends any trial, and erases all that the store no longer needs.
+    /// Erases all that the store no longer needs.
     async fn make_room(&self) -> Result<(), Error> {
-        self.log().end_trial();
         self.saved(self.append(Vec::new())).await?;
         self.erase_obsolete().await
     }

@@ -175,7 +175,6 @@ impl Commits {
 
     /// Saves the guard's writes in one entry, and blocks meanwhile. It is for when no manager is loaded.
     pub fn save_staged(&self) -> Result<(), client::Error> {
-        self.appender.log().end_trial();
         let changes = mem::take(&mut self.staged.lock().writes).into_iter().map(change_of).collect();
         super::wait(self.appender.saved(self.appender.append(changes)))
     }
@@ -271,9 +270,7 @@ impl Commits {
         if !self.has_run.swap(true, Ordering::Relaxed) {
             changes.push(Change::Put(keys::HAS_RUN.into(), Bytes::default()));
         }
-        if !staged.updates.is_empty() || !staged.waiting.is_empty() {
-            self.appender.log().note_act();
-        }
+
         // The cluster's own records would show a guarded channel's commit to be lost.
         let has_adopted = !desk.adopted.lock().is_empty();
         let ((ticket, to_mark), began) = (self.appender.append_commit(changes, has_adopted), Instant::now());

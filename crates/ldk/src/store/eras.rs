@@ -3,9 +3,6 @@
 //! A run on images of the machines may overwrite or erase every page that the real disks have. So each *era* has a
 //! *mark* beside the log, which names its newest entry, and which no later era touches. An era ends once three replicas
 //! have begun new lives, as they do in any rollback.
-//!
-//! An era that a start begins may be on images, so it is *on trial* for its first pages. Meanwhile it
-//! erases nothing and writes under ids of its own, which keeps both histories whole.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,11 +21,7 @@ use super::{
 
 /// Above the pages of the largest store, and below the tokens.
 pub(crate) const MARKS: Range<u32> = MAX_VALUES / 2..MAX_VALUES / 8 * 7;
-/// A trial ends once it has written this many pages. It has twice as many ids.
-pub(crate) const TRIAL_PAGES: u32 = 2048;
-/// The same for one that has acted on a channel, as nearly all do. Each id that it uses takes from the node's share for good.
-pub(crate) const ACTING_TRIAL_PAGES: u32 = 512;
-const TRIALS: Range<u32> = MAX_VALUES / 4..MAX_VALUES / 8 * 3;
+
 /// No page begins so.
 const MARK: u8 = 130;
 /// With that many lives left of five, every majority has one.
@@ -40,8 +33,9 @@ pub(crate) struct Eras {
     current: Option<(ValueId, Lives)>,
     /// The last entry of each, by the id of its mark.
     ended: BTreeMap<ValueId, Option<Name>>,
-    pub is_on_trial: bool,
-    /// The epochs of the trials that were [grafted](super::log) onto this log.
+    /// Up to 0.6.0 a log could be *on trial*, which is an ordinary one with higher ids.
+    _was_on_trial: bool,
+    /// The epochs of the trials that such a release has merged into this log. Their pages may not be erased yet.
     pub grafted: BTreeSet<u64>,
 }
 
@@ -56,22 +50,15 @@ pub(crate) fn marked(bytes: &[u8]) -> Option<Name> {
 
 impl Eras {
     /// Begins the next one if it is due. `newest` is the log's last entry.
-    pub fn follow(&mut self, lives: Lives, newest: Option<Name>, is_start: bool) {
+    pub fn follow(&mut self, lives: Lives, newest: Option<Name>) {
         let over = self.current.take_if(|(_, began)| !lasts(*began, lives));
         self.ended.extend(over.map(|(id, _)| (id, newest)));
         if self.current.is_none() {
-            self.is_on_trial = is_start && newest.is_some();
             // Lives are random, so two histories choose different ids.
             let first = xxh3_64(&encode(&lives)) as usize % MARKS.len();
             let mut ids = MARKS.skip(first).chain(MARKS).map(ValueId);
             self.current = ids.find(|id| !self.ended.contains_key(id)).map(|id| (id, lives));
         }
-    }
-
-    pub fn first_id_of_trial(&self) -> Option<u32> {
-        let (mark, _) = self.current.filter(|_| self.is_on_trial)?;
-        let mut firsts = TRIALS.step_by(2 * TRIAL_PAGES as usize);
-        firsts.nth(mark.0 as usize % firsts.len())
     }
 
     /// Returns whether any of these marks names an entry of another history. None does from then on.

@@ -3,16 +3,13 @@
 use lightning::{
     io,
     util::persist::{
-        ARCHIVED_CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as ARCHIVE, CHANNEL_MANAGER_PERSISTENCE_KEY,
-        CHANNEL_MANAGER_PERSISTENCE_PRIMARY_NAMESPACE, CHANNEL_MANAGER_PERSISTENCE_SECONDARY_NAMESPACE,
-        CHANNEL_MONITOR_PERSISTENCE_PRIMARY_NAMESPACE as MONITORS,
-        CHANNEL_MONITOR_UPDATE_PERSISTENCE_PRIMARY_NAMESPACE as UPDATES, KVSTORE_NAMESPACE_KEY_ALPHABET,
+        CHANNEL_MANAGER_PERSISTENCE_KEY, CHANNEL_MANAGER_PERSISTENCE_PRIMARY_NAMESPACE,
+        CHANNEL_MANAGER_PERSISTENCE_SECONDARY_NAMESPACE, KVSTORE_NAMESPACE_KEY_ALPHABET,
         KVSTORE_NAMESPACE_KEY_MAX_LEN, OUTPUT_SWEEPER_PERSISTENCE_KEY,
     },
 };
 
 use super::log::Key;
-use crate::standing;
 
 /// Present once a node has run on this store, which from then on cannot be an old backup. No `KVStore` call can name it.
 pub(crate) const HAS_RUN: &str = "has run";
@@ -31,9 +28,6 @@ pub(crate) const TOKENS: &str = "tokens";
 /// The log's [eras](super::eras).
 pub(crate) const ERAS: &str = "eras";
 
-/// It is written as a trial first acts on a channel.
-pub(crate) const ACTED: &str = "acted";
-
 pub(crate) fn join(primary: &str, secondary: &str, key: &str) -> Key {
     format!("{primary}/{secondary}/{key}").into()
 }
@@ -46,18 +40,6 @@ pub(crate) fn manager() -> Key {
 
 pub(crate) fn sweeper() -> Key {
     join("", "", OUTPUT_SWEEPER_PERSISTENCE_KEY)
-}
-
-/// Whether it is part of the one instant that a commit saves, or the guard's in another way.
-pub(crate) fn is_of_channels(key: &Key) -> bool {
-    let is_ours = |primary: &str| {
-        [MONITORS, UPDATES, ARCHIVE].contains(&primary) || primary.starts_with(crate::NAMESPACE)
-    };
-    *key == manager() || key.split_once('/').is_none_or(|(primary, _)| is_ours(primary))
-}
-
-pub(crate) fn is_proof(key: &Key) -> bool {
-    *key == join(standing::NAMESPACE, "", standing::PROOF_KEY)
 }
 
 /// What every key of those namespaces starts with, if they follow LDK's rules.

@@ -3,9 +3,6 @@
 //! Each entry names the one before it, and a snapshot that the log starts from. The store is whatever the newest
 //! whole entry leads to. A dead writer's last entry may turn up late, but by then a later writer's is newer.
 
-mod grafts;
-mod moved_monitors;
-
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
@@ -17,7 +14,7 @@ use client::{Lives, ValueId};
 
 use super::{
     delta::{Bytes, Patchwork, Piece},
-    eras::{ACTING_TRIAL_PAGES, Eras, MARKS, TRIAL_PAGES, marked},
+    eras::{Eras, MARKS},
     keys,
     pages::{Blob, Found, Kind, Name, Page, Sheet, Space, pack},
 };
@@ -65,13 +62,6 @@ enum Op {
     Remove(Key),
 }
 
-impl Op {
-    fn key(&self) -> &Key {
-        let (Self::Put(key, _) | Self::PutLarge(key, _) | Self::Patch(key, _) | Self::Remove(key)) = self;
-        key
-    }
-}
-
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Base {
     snapshot: Name,
@@ -106,7 +96,7 @@ pub(crate) struct Log {
     eras: Eras,
     /// Changes that have been made, for the next entry.
     unwritten: Vec<Op>,
-    has_acted: bool,
+
     /// The cluster has confirmed entries that this log lacks, as when a node has run on images of the machines and the
     /// real disks have returned. The next entry gives those up.
     pub is_forked: bool,
@@ -134,24 +124,12 @@ impl Snapshot {
 impl Log {
     pub fn load(all: Vec<Page>, epoch: u64) -> Result<Self, String> {
         let pages = pages_among(&all);
-        let found = Found::sort(pages.clone())?;
-        let space = || Space::around(&pages, epoch);
-        let newest = Self::newest_whole(&found, space).and_then(|log| log.beside(&all));
-        if newest.as_ref().is_ok_and(|log| !log.is_forked) {
-            return newest;
-        }
-        // If both histories are trials, the later one's writes must come last.
-        let mut marks = Vec::from_iter(all.iter().filter(|(id, _)| MARKS.contains(&id.0)));
-        marks.sort_by_key(|(_, bytes)| marked(bytes));
-        let graft = |has_acted| {
-            marks.iter().rev().find_map(|mark| Self::with_graft(mark, has_acted, &all, &found, space))
-        };
-        // Only that of an idle trial spares the node a recovery.
-        graft(false).or_else(|| graft(true)).map_or(newest, Ok)
+        let mut log = Self::newest_whole(&Found::sort(pages.clone())?, || Space::around(&pages, epoch))?;
+        log.compare_with(&all).map(|()| log)
     }
 
-    fn beside(mut self, all: &[Page]) -> Result<Self, String> {
-        self.compare_with(all).map(|()| self)
+    pub fn follow_lives(&mut self, lives: Lives) {
+        self.eras.follow(lives, self.newest_entry());
     }
 
     /// Sets `is_forked` if the cluster's values show another history.
@@ -168,30 +146,7 @@ impl Log {
         Ok(())
     }
 
-    pub fn follow_lives(&mut self, lives: Lives, is_start: bool) {
-        self.eras.follow(lives, self.newest_entry(), is_start);
-        self.space.floor = self.eras.first_id_of_trial();
-    }
-
-    /// For before any change that another history's channels could not go on without.
-    pub fn note_act(&mut self) {
-        if self.eras.is_on_trial && !mem::replace(&mut self.has_acted, true) {
-            let op = self.make(Change::Put(keys::ACTED.into(), Bytes::default()));
-            self.unwritten.extend(op);
-        }
-    }
-
-    /// The same for a change that no graft could carry, or for lack of room.
-    pub fn end_trial(&mut self) {
-        (self.eras.is_on_trial, self.space.floor) = (false, None);
-    }
-
-    /// What the cluster holds for a trial, which erases nothing.
-    pub fn bytes_on_trial(&self) -> Option<usize> {
-        self.eras.is_on_trial.then_some(self.space.placed_bytes)
-    }
-
-    /// Two histories take each other's pages. An older log is then still good for a recovery.
+    /// Two histories take each other's pages. An older log, or an empty one, is then still good for a recovery.
     fn newest_whole(found: &Found, space: impl Fn() -> Space) -> Result<Self, String> {
         let (mut last, mut first_flaw) = (found.entries().next(), None);
         loop {
@@ -200,10 +155,10 @@ impl Log {
                 Ok(log) => return Ok(Self { obsolete: rest.rest(), is_forked: first_flaw.is_some(), ..log }),
                 Err(flaw) => first_flaw.get_or_insert(flaw),
             };
-            let older = last.zip(rest.missing).and_then(|(failed, missing)| {
-                found.entries().find(|name| *name < failed && (name.epoch != failed.epoch || *name < missing))
-            });
-            last = Some(older.ok_or_else(|| flaw.clone())?);
+            let (failed, missing) = last.zip(rest.missing).ok_or_else(|| flaw.clone())?;
+            last = found
+                .entries()
+                .find(|name| *name < failed && (name.epoch != failed.epoch || *name < missing));
         }
     }
 
@@ -220,7 +175,7 @@ impl Log {
             obsolete,
             eras,
             unwritten,
-            has_acted: false,
+
             is_forked: false,
         };
         let (mut next, mut base, mut newest_first) = (last, None::<Base>, Vec::new());
@@ -285,10 +240,7 @@ impl Log {
         let previous = self.newest_entry();
         let mut ops = mem::take(&mut self.unwritten);
         ops.extend(changes.into_iter().filter_map(|change| self.make(change)));
-        let most_pages = if self.has_acted { ACTING_TRIAL_PAGES } else { TRIAL_PAGES };
-        if self.space.floor > self.eras.first_id_of_trial().map(|first| first + most_pages) {
-            self.end_trial();
-        }
+
         let eras = self.eras.encode();
         if self.get(keys::ERAS).as_ref() != Some(&eras) {
             ops.extend(self.make(Change::Put(keys::ERAS.into(), eras)));
@@ -298,7 +250,7 @@ impl Log {
         let blob = self.space.place(Kind::Entry, bytes.len());
         self.weight += bytes.len() + ENTRY_WEIGHT;
         self.entries.push_back((blob.clone(), bytes.len() + ENTRY_WEIGHT));
-        let obsolete = if self.eras.is_on_trial { Vec::new() } else { mem::take(&mut self.obsolete) };
+        let obsolete = mem::take(&mut self.obsolete);
         NextEntry { mark: self.eras.mark(blob.name), blob, bytes, obsolete }
     }
 
@@ -307,7 +259,7 @@ impl Log {
         let snapshot_bytes = self.base.as_ref().map_or(0, |(_, blob)| blob.most_bytes());
         let is_due = self.weight > SHORT_LOG_BYTES.max(longest_log_bytes(self.small_bytes))
             || snapshot_bytes > 2 * (self.small_bytes + self.values.len() * KEY_BYTES + SHORT_LOG_BYTES);
-        let (last, _) = self.entries.back().filter(|_| is_due && !self.eras.is_on_trial)?;
+        let (last, _) = self.entries.back().filter(|_| is_due)?;
         let ops = self.values.iter().map(|(key, value)| match &value.blob {
             Some(blob) => Op::PutLarge(key.clone(), blob.name),
             None => Op::Put(key.clone(), value.bytes.clone()),

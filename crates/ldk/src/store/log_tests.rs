@@ -15,14 +15,12 @@ struct Registers {
     lives: Lives,
     /// How many entries have been confirmed with their marks.
     marked: u32,
-    /// Its writers move no channel.
-    is_idle: bool,
 }
 
 impl Registers {
     fn new(seed: u64) -> Self {
-        let (saved, lingering, lives, marked, is_idle) = Default::default();
-        Self { rng: StdRng::seed_from_u64(seed), saved, lingering, lives, marked, is_idle }
+        let (saved, lingering, lives, marked) = Default::default();
+        Self { rng: StdRng::seed_from_u64(seed), saved, lingering, lives, marked }
     }
 
     fn reboot(&mut self) {
@@ -35,7 +33,7 @@ impl Registers {
         }
         let mut log = Log::load(self.read(), epoch).unwrap();
         assert!(!log.is_forked);
-        log.follow_lives(self.lives, true);
+        log.follow_lives(self.lives);
         log
     }
 
@@ -45,9 +43,7 @@ impl Registers {
         while self.marked < goal {
             epoch += 2;
             let mut log = self.start(epoch);
-            if !self.is_idle {
-                log.end_trial();
-            }
+
             self.live(&mut log, &mut Vec::new());
         }
         epoch
@@ -157,7 +153,7 @@ fn a_writer_finds_every_acknowledged_entry_and_no_part_of_another() {
         let mut allowed = vec![Contents::new()];
         for epoch in 0..60 {
             let mut log = registers.start(epoch);
-            log.end_trial();
+
             assert!(allowed.contains(&contents(&log)), "seed {seed}, writer {epoch}");
             let live_bytes: usize = contents(&log).values().map(|bytes| bytes.len()).sum();
             let most = (live_bytes * 4).min(live_bytes * 5 / 2 + LONG_LOG_BYTES * 3 / 4);
@@ -182,136 +178,6 @@ fn merged(
 }
 
 #[test]
-fn a_short_run_on_images_loses_no_write_and_is_a_fork_if_it_has_acted() {
-    for seed in 0..64 {
-        let mut real = Registers::new(seed);
-        let epoch = real.run(0, 10);
-        let (backup, mut image) = (real.saved.clone(), real.image());
-        real.run(epoch, [1, 60][seed as usize % 2]);
-        real.lingering.clear();
-        let mut expected = contents(&Log::load(real.read(), 1000).unwrap());
-        for turn in 0..3 {
-            let mut log = Log::load(image.read(), epoch + 1 + 2 * turn).unwrap();
-            log.follow_lives(image.lives, true);
-            let ([large, gone], bytes) =
-                ([turn, turn + 3].map(|key| Key::from(format!("app//{key}"))), image.bytes(70_000));
-            let blob = log.space.place(Kind::Bulk, bytes.len());
-            image.saved.extend(blob.pages(&bytes));
-            expected.insert(large.clone(), bytes.clone());
-            expected.remove(&gone);
-            let manager = Change::Put(keys::manager(), image.bytes(10));
-            if seed >= 32 && turn == seed % 3 {
-                log.note_act();
-            }
-            let entry = log.append(vec![Change::PutLarge(large, bytes, blob), Change::Remove(gone), manager]);
-            image.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
-            assert!(entry.obsolete.is_empty());
-        }
-        let mut merged = merged(&backup, [real, image], seed & 2 == 0);
-        if seed >= 32 {
-            let log = Log::load(merged.read(), 1000).unwrap();
-            assert!(log.is_forked && contents(&log) == expected, "seed {seed}");
-            continue;
-        }
-        assert!(contents(&merged.start(1000)) == expected, "seed {seed}");
-        merged.is_idle = seed & 4 == 0;
-        merged.run(1000, 30);
-    }
-}
-
-#[test]
-fn a_trial_that_has_acted_is_no_fork_on_sound_disks_and_ends_soon() {
-    let mut registers = Registers::new(0);
-    let first = registers.run(0, 10) + 1;
-    registers.lingering.clear();
-    registers.reboot();
-    for epoch in first..first + 6 {
-        let mut log = Log::load(registers.read(), epoch).unwrap();
-        log.follow_lives(registers.lives, true);
-        assert!(!log.is_forked && log.bytes_on_trial().is_some());
-        for _ in 0..100 {
-            log.note_act();
-            let entry = log.append(Vec::new());
-            registers.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
-        }
-    }
-    assert!(!Log::load(registers.read(), 1000).unwrap().eras.is_on_trial);
-}
-
-#[test]
-fn of_two_trials_the_later_one_has_the_last_word() {
-    for seed in 0..32 {
-        let mut real = Registers::new(seed);
-        let epoch = real.run(0, 10);
-        real.lingering.clear();
-        let (backup, mut image) = (real.saved.clone(), real.image());
-        real.reboot();
-        let mut expected = contents(&Log::load(real.read(), 1000).unwrap());
-        for (epoch, registers) in [(epoch + 1, &mut real), (epoch + 2, &mut image)] {
-            let mut log = Log::load(registers.read(), epoch).unwrap();
-            log.follow_lives(registers.lives, true);
-            let puts = ["app//both".into(), format!("app//only{epoch}")]
-                .map(|key| (Key::from(key), registers.bytes(10)));
-            expected.extend(puts.clone());
-            let entry = log.append(puts.map(|(key, bytes)| Change::Put(key, bytes)).into());
-            registers.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
-        }
-        let log = Log::load(merged(&backup, [real, image], true).read(), 1000).unwrap();
-        // The two may have drawn the same ids.
-        assert!(log.is_forked || contents(&log) == expected, "seed {seed}");
-    }
-}
-
-/// One writer's single entry, which gives a key of its own and a shared one new values.
-fn put_two_keys(registers: &mut Registers, epoch: u64, acts: bool, expected: &mut Contents) {
-    let mut log = Log::load(registers.read(), epoch).unwrap();
-    log.follow_lives(registers.lives, true);
-    if acts {
-        log.note_act();
-    }
-    let puts =
-        ["app//both".into(), format!("app//only{epoch}")].map(|key| (Key::from(key), registers.bytes(10)));
-    expected.extend(puts.clone());
-    let entry = log.append(puts.map(|(key, bytes)| Change::Put(key, bytes)).into());
-    registers.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
-}
-
-/// Whether the keys of both histories have their last values, after one entry in each boot on the images.
-fn keeps_both_histories(seed: u64, is_real_on_trial: bool, boots: u64, acts: bool) -> bool {
-    let mut real = Registers::new(seed);
-    let epoch = real.run(0, 10);
-    real.lingering.clear();
-    let (backup, mut image) = (real.saved.clone(), real.image());
-    if is_real_on_trial {
-        real.reboot();
-    }
-    let mut expected = contents(&Log::load(real.read(), 1000).unwrap());
-    put_two_keys(&mut real, epoch + 1, false, &mut expected);
-    for boot in 0..boots {
-        image.reboot();
-        put_two_keys(&mut image, epoch + 2 + boot, acts, &mut expected);
-    }
-    let log = Log::load(merged(&backup, [real, image], true).read(), 1000).unwrap();
-    expected.iter().all(|(key, bytes)| log.get(key).as_ref() == Some(bytes))
-}
-
-#[test]
-fn a_second_boot_on_images_loses_no_write() {
-    for acts in [false, true] {
-        let kept = |boots| (0..8).filter(|seed| keeps_both_histories(*seed, false, boots, acts)).count();
-        assert_eq!(kept(1), 8);
-        open_bug::expect_failure!("ldk-second-boot-on-images-loses-history", kept(2), right: 8, today: 0);
-    }
-}
-
-#[test]
-fn a_later_trial_that_has_acted_has_the_last_word_too() {
-    let kept = |acts| (0..8).filter(|seed| keeps_both_histories(*seed, true, 1, acts)).count();
-    assert_eq!(kept(false), 8);
-    open_bug::expect_failure!("ldk-idle-trial-outranks-a-later-one", kept(true), right: 8, today: 0);
-}
-
-#[test]
 fn two_histories_are_noticed_however_long_each_is_and_whichever_wins() {
     for seed in 0..64 {
         let [real_entries, image_entries] = [1, 2].map(|bit| if seed & bit == 0 { 1 } else { 60 });
@@ -321,16 +187,54 @@ fn two_histories_are_noticed_however_long_each_is_and_whichever_wins() {
         real.run(epoch, real_entries);
         image.run(epoch + 1, image_entries);
         let mut merged = merged(&backup, [real, image], seed & 4 == 0);
-        // Each may have erased what the other builds on.
-        let Ok(mut log) = Log::load(merged.read(), 1000) else { continue };
+        // Each may have erased what the other builds on, and a recovery must still start from what is left.
+        let mut log = Log::load(merged.read(), 1000).unwrap();
         assert!(log.is_forked, "seed {seed}");
 
-        log.follow_lives(merged.lives, true);
-        log.end_trial();
+        log.follow_lives(merged.lives);
+
         let entry = log.append(Vec::new());
         merged.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
         merged.saved.retain(|id, _| !entry.obsolete.contains(id));
         merged.run(1000, 1);
+    }
+}
+
+/// Writes one entry as 0.6.0 did after a blackout, under ids of its own and erasing nothing.
+fn write_a_trial(registers: &mut Registers, epoch: u64, key: &str) -> Contents {
+    let mut log = Log::load(registers.read(), epoch).unwrap();
+    log.follow_lives(registers.lives);
+    let mut eras = log.eras.encode().to_vec();
+    // The flag comes before an empty set.
+    let flag = eras.len() - 5;
+    eras[flag] = 1;
+    log.eras = borsh::from_slice(&eras).unwrap();
+    let mut entry = log.append(vec![Change::Put(key.into(), registers.bytes(10))]);
+    entry.blob.ids = vec![ValueId(client::MAX_VALUES / 4 + epoch as u32)];
+    registers.saved.extend(entry.blob.pages(&entry.bytes).chain(entry.mark));
+    contents(&log)
+}
+
+#[test]
+fn a_trial_of_an_earlier_release_goes_on_alone_and_is_a_fork_beside_another_history() {
+    for seed in 0..16 {
+        let mut real = Registers::new(seed);
+        let epoch = real.run(0, 10);
+        real.lingering.clear();
+        let (backup, mut image) = (real.saved.clone(), real.image());
+        real.run(epoch, [1, 60][seed as usize % 2]);
+        let written = write_a_trial(&mut image, epoch + 1, "app//first");
+        let mut alone = Registers { saved: image.saved.clone(), lives: image.lives, ..Registers::new(seed) };
+        assert!(contents(&alone.start(1000)) == written, "seed {seed}");
+        alone.run(1000, 60);
+        if seed & 2 == 0 {
+            image.reboot();
+            write_a_trial(&mut image, epoch + 3, "app//second");
+        }
+        assert!(
+            Log::load(merged(&backup, [real, image], true).read(), 1000).unwrap().is_forked,
+            "seed {seed}"
+        );
     }
 }
 

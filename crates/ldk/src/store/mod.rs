@@ -250,7 +250,7 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
         found.values.iter().find(|(id, _)| *id == migration::PROOFS).map(|(_, bytes)| bytes.clone());
     let tokens = tokens::Tokens::among(&found);
     let mut log = Log::load(found.values.clone(), found.epoch).map_err(StartError::Store)?;
-    log.follow_lives(lives, true);
+    log.follow_lives(lives);
     let ballast = ballast::Ballast::among(&found, &mut log).map_err(StartError::Store)?;
     let confirmed = Confirmed::of(found.values.into_iter().map(Sheet::from).chain(log.large_sheets()));
     let appender = Appender::start(cluster.clone(), news.clone(), log, Putting::new(lives, confirmed));

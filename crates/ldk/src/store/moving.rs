@@ -56,7 +56,6 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
             return Err(StartError::Store(cause));
         }
         let notes = commits.appender.cluster.block_on(notes_if_no_channel)?;
-        commits.appender.log().end_trial();
         let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
         let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
         save(vec![mark()])?;

@@ -130,40 +130,27 @@ pub(crate) struct Space {
     first_untried: u32,
     /// Those of them that hold something.
     taken: BTreeSet<u32>,
-    /// While it is set, no id below it is handed out.
-    pub floor: Option<u32>,
-    /// Of all that it has found or placed, which is what the cluster holds while nothing is erased.
-    pub placed_bytes: usize,
 }
 
 impl Space {
     pub fn around(pages: &[Page], epoch: u64) -> Self {
         let (taken, free) = (pages.iter().map(|(id, _)| id.0).collect(), BTreeSet::new());
-        let placed_bytes = pages.iter().map(|(_, bytes)| bytes.len()).sum();
-        Self {
-            next_name: Name { epoch, serial: 0 },
-            free,
-            first_untried: 0,
-            taken,
-            floor: None,
-            placed_bytes,
-        }
+
+        Self { next_name: Name { epoch, serial: 0 }, free, first_untried: 0, taken }
     }
 
     pub fn place(&mut self, kind: Kind, length: usize) -> Blob {
         self.next_name.serial += 1;
-        self.placed_bytes += length;
+
         let ids = (0..length.div_ceil(kind.page_bytes())).map(|_| self.take_id()).collect();
         Blob { ids, name: self.next_name, kind, version: VERSION }
     }
 
     fn take_id(&mut self) -> ValueId {
-        if self.floor.is_none()
-            && let Some(id) = self.free.pop_first()
-        {
+        if let Some(id) = self.free.pop_first() {
             return id;
         }
-        let next = self.floor.as_mut().unwrap_or(&mut self.first_untried);
+        let next = &mut self.first_untried;
         while !self.taken.insert(*next) {
             *next += 1;
         }
@@ -251,12 +238,6 @@ impl Found {
         );
         let plain = plain.map_err(|cause| unreadable(&cause))?;
         Ok((blob, length, borsh::from_slice(&plain).map_err(|cause| unreadable(&cause))?))
-    }
-
-    /// Takes out all that those writers wrote.
-    pub fn split_off(&mut self, epochs: &BTreeSet<u64>) -> Self {
-        let parts = self.parts.extract_if(.., |name, _| epochs.contains(&name.epoch)).collect();
-        Self { parts, spare: Vec::new(), missing: None }
     }
 
     pub fn rest(self) -> Vec<ValueId> {

@@ -110,7 +110,7 @@ impl Appender {
             let is_intact = !self.putting.is_mending.load(Ordering::SeqCst)
                 && self.cluster.insist(Writer::check_values).await?;
             let lives = if is_intact { lives } else { self.mend().await? };
-            self.log().follow_lives(lives, false);
+            self.log().follow_lives(lives);
             *checked_under = lives;
         }
         Ok(())

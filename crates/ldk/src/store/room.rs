@@ -33,11 +33,6 @@ impl Room {
         !self.is_refused && self.percent_with(more_bytes) < FULL_PERCENT
     }
 
-    /// Whether the cluster could refuse a page once it holds so much, whatever the store needs of that.
-    pub fn is_tight_at(&self, held_bytes: u64, granted: Granted) -> bool {
-        held_bytes * 100 >= FULL_PERCENT * self.quota_bytes.min(granted.quota_bytes.unwrap_or(u64::MAX))
-    }
-
     pub fn fits_forwards(&self) -> bool {
         !self.is_refused && self.percent_with(0) < NO_FORWARDS_PERCENT
     }

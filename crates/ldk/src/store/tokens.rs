@@ -80,7 +80,7 @@ impl Commits {
             return Ok(());
         }
         let appender = &self.appender;
-        appender.log().end_trial();
+
         appender.saved(appender.append(Vec::new())).await?;
         let put = |place| appender.put_beside_log((id_of(place), TOKEN.into()));
         stream::iter(0..all.len()).map(Ok).try_for_each_concurrent(PUTS_AT_ONCE, put).await?;

@@ -62,10 +62,7 @@ pub fn one_that_ldk_has_reported_outlives_a_kill(cluster: &Arc<Cluster>) -> Resu
 
 pub fn none_is_reported_while_the_cluster_is_away(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
-    world.b().claim(payment.preimage);
-    world.commit_b()?;
-    world.begin_outage()?;
-    world.run_b_until("LDK to take the claim", |world| is_taken(world, &ab))?;
+    claim_as_an_outage_begins(&mut world, &ab, &payment)?;
     world.run_b_for(Duration::from_secs(1))?;
     ensure!(world.books.claimed.is_empty(), "B has reported a payment whose preimage the cluster lacks");
     world.crash_b();
@@ -74,6 +71,22 @@ pub fn none_is_reported_while_the_cluster_is_away(cluster: &Arc<Cluster>) -> Res
     world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))?;
     ensure!(world.record(&ab)?.preimages().count() == 1, "the cluster lacks the preimage");
     Ok(())
+}
+
+/// LDK gets its turns only while the cluster is away, and takes the claim in the first after the cluster has agreed.
+fn claim_as_an_outage_begins(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
+    world.b().claim(payment.preimage);
+    world.commit_b()?;
+    for _ in 0..100 {
+        world.begin_outage()?;
+        world.run_b_for(Duration::from_millis(100))?;
+        if is_taken(world, ab) {
+            return Ok(());
+        }
+        world.on(0..5, |replica| trace::Op::Resume { replica })?;
+        world.await_writes_of_b()?;
+    }
+    anyhow::bail!("LDK never took the claim")
 }
 
 fn is_taken(world: &Guarded, ab: &Hop) -> bool {
@@ -86,9 +99,7 @@ fn is_taken(world: &Guarded, ab: &Hop) -> bool {
 /// Returns B's store with a claim that LDK has taken, of which the cluster knows nothing.
 fn take_one_in_an_outage(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop, Payment, Image)> {
     let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
-    world.b().claim(payment.preimage);
-    world.commit_b()?;
-    world.begin_outage()?;
+    claim_as_an_outage_begins(&mut world, &ab, &payment)?;
     world.run_b_until("the claim's commit", |world| !world.keys_of_b(PREIMAGE_NAMESPACE).is_empty())?;
     let image = world.read_out_b();
     world.crash_b();

@@ -253,8 +253,9 @@ impl Lost {
         Ok(self)
     }
 
-    /// The payer connects first. Then a proof stops the images, and the real disks come back.
-    fn stop_the_images(mut self) -> Result<Self> {
+    /// The payer connects first. Then a proof stops the images, and the real disks come back. They serve unless B has
+    /// written on the images, and `end` follows.
+    fn stop_the_images(mut self, end: fn(Self) -> Result<()>) -> Result<()> {
         let world = &mut self.world;
         if world.b.is_some() {
             world.connect_a()?;
@@ -265,13 +266,12 @@ impl Lost {
             world.crash_b();
         }
         world.run_until("the proof", old_cluster::is_proven_behind)?;
-        old_cluster::bring_real_disks_back(world)?;
-        // On a slow machine B has written on the images before the proof.
-        if !world.try_start_b(self.newest.clone())? {
-            world.recover_b(self.newest.clone())?;
+        ensure!(!world.has_ended(&self.payment), "B has refunded A on the images");
+        if !old_cluster::bring_real_disks_back(world)? {
+            eprintln!("B has written on the images before the proof, so only `recover` is left.");
+            return old_cluster::expect_refusal(world, &[]);
         }
-        world.crash_b();
-        self.close_with_b_running()
+        end(self.close_with_b_running()?)
     }
 
     /// Whether B refunds A or pays C a second time.
@@ -344,25 +344,25 @@ pub fn restored_stores_lose_none_that_a_third_peer_fails(cluster: &Arc<Cluster>)
 }
 
 pub fn whole_images_refund_none_that_is_newer_than_both_backups(cluster: &Arc<Cluster>) -> Result<()> {
-    after_two_backups(cluster, true)?.start_on_images()?.stop_the_images()?.claim()
+    after_two_backups(cluster, true)?.start_on_images()?.stop_the_images(Lost::claim)
 }
 
 pub fn whole_images_refund_none_over_a_channel_that_has_moved(cluster: &Arc<Cluster>) -> Result<()> {
-    after_two_backups(cluster, false)?.start_on_images()?.stop_the_images()?.claim()
+    after_two_backups(cluster, false)?.start_on_images()?.stop_the_images(Lost::claim)
 }
 
 pub fn whole_images_refund_none_beside_an_orphaned_offer(cluster: &Arc<Cluster>) -> Result<()> {
-    beside_an_orphaned_offer(cluster, false)?.start_on_images()?.stop_the_images()?.claim()
+    beside_an_orphaned_offer(cluster, false)?.start_on_images()?.stop_the_images(Lost::claim)
 }
 
 pub fn whole_images_lose_none_that_a_third_peer_fails(cluster: &Arc<Cluster>) -> Result<()> {
-    to_a_third_peer(cluster, false)?.start_on_images()?.stop_the_images()?.fail()
+    to_a_third_peer(cluster, false)?.start_on_images()?.stop_the_images(Lost::fail)
 }
 
-pub fn whole_images_repeat_none_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
+/// This is the limit of the window: B gets the same bytes as after a blackout, in which it has to forward.
+pub fn whole_images_repeat_one_over_a_newer_channel(cluster: &Arc<Cluster>) -> Result<()> {
     let is_lost = over_a_newer_channel(cluster, false)?.start_on_images()?.loses_the_forward()?;
-    let outcome = if is_lost { "lost" } else { "kept" };
-    open_bug::expect_failure!("ldk-images-repeat-a-forward", outcome, right: "kept", today: "lost");
+    ensure!(is_lost, "something has shown B that the images are old, so this is no limit");
     Ok(())
 }
 

@@ -36,7 +36,7 @@ use std::{env, num::NonZero, sync::Arc, thread};
 use anyhow::Result;
 use clap::Parser;
 use lab::Cluster;
-use ldk_rig::local_cluster;
+use ldk_rig::{local_cluster, twins};
 use libtest_mimic::{Arguments, Trial};
 use policy::Limits;
 
@@ -50,7 +50,7 @@ enum Role {
     Example(example::ldk_node::Options),
 }
 
-fn trial(name: &str, test: fn(&Arc<Cluster>) -> Result<()>, limits: Limits) -> Trial {
+fn trial(name: &str, test: impl Fn(&Arc<Cluster>) -> Result<()> + Send + 'static, limits: Limits) -> Trial {
     // A third of the scenes, whatever their subject.
     let is_added = name.len().is_multiple_of(3) || env::var_os("LDK_ADDED_NODE").is_some();
     Trial::test(name, move || {
@@ -69,6 +69,12 @@ macro_rules! trials {
     };
 }
 
+macro_rules! twins {
+    ($($scene:path),* $(,)?) => {
+        [$(trial(concat!("marked::", stringify!($scene)), |cluster| twins::play($scene, cluster), Limits::default())),*]
+    };
+}
+
 fn main() -> Result<()> {
     match Role::try_parse() {
         Ok(Role::Cluster(role)) => return role.play(),
@@ -78,7 +84,7 @@ fn main() -> Result<()> {
     let mut arguments = Arguments::from_args();
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     arguments.test_threads.get_or_insert(cores.div_ceil(CORES_FOR_EACH));
-    let trials = trials![
+    let mut trials = trials![
         lost_forwards::restored_stores_repeat_none_over_a_newer_channel,
         lost_forwards::restored_stores_repeat_none_over_a_channel_that_has_closed,
         lost_forwards::restored_stores_refund_none_that_is_newer_than_both_backups,
@@ -197,10 +203,10 @@ fn main() -> Result<()> {
         lost_forwards::whole_images_refund_none_over_a_channel_that_has_moved,
         lost_forwards::whole_images_refund_none_beside_an_orphaned_offer,
         lost_forwards::whole_images_lose_none_that_a_third_peer_fails,
-        lost_forwards::whole_images_repeat_none_over_a_newer_channel,
+        lost_forwards::whole_images_repeat_one_over_a_newer_channel,
         lost_forwards::whole_images_repeat_none_over_a_channel_that_has_closed,
         restores::a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks,
-        restores::a_current_node_starts_again_after_a_rollback_under_it,
+        restores::a_current_node_signs_nothing_after_a_rollback_under_it,
         restores::a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks,
         restores::an_adopted_channel_waits_for_its_peers_proof,
         restores::a_channel_that_the_images_lack_stops_them,
@@ -208,7 +214,7 @@ fn main() -> Result<()> {
         restores::an_idle_node_puts_its_store_back_and_the_real_disks_may_return,
         restores::rolling_reboots_have_the_node_fetch_no_large_value,
         restores::a_long_run_on_images_hides_no_fork,
-        restores::a_recovery_has_the_keys_and_monitors_of_both_histories,
+        restores::a_short_run_on_images_hides_no_fork, restores::images_that_have_served_keep_their_history_and_the_real_disks_refuse,
         restores::removals_free_room_after_a_blackout,
         restores::a_node_on_images_stops_when_the_real_disks_return_under_it,
         restores::an_adopted_proof_alone_stops_the_images,
@@ -259,7 +265,7 @@ fn main() -> Result<()> {
         example::logs_in_with_the_newest_cookie,
         mishaps::an_old_manager_beside_the_newest_records_is_refused,
         full_disks::an_adopted_channel_is_closed_and_no_successor_resumes_it,
-        restores::the_real_disks_end_the_doubt_of_an_adopted_proof,
+        restores::a_real_disk_among_the_images_ends_no_doubt,
         example::forwards_is_replaced_and_closes,
         full_disks::a_commitment_that_came_as_the_disks_filled_is_signed_and_swept,
         full_disks::so_is_a_second_channels,
@@ -286,5 +292,29 @@ fn main() -> Result<()> {
         splices::the_nodes_own_is_aborted,
         splices::a_peers_is_aborted_whatever_the_nodes_setting,
     ];
+    // Each other scene of images is the same as one of these until the machines go back.
+    trials.extend(twins![
+        lost_forwards::whole_images_refund_none_that_is_newer_than_both_backups,
+        lost_forwards::whole_images_refund_none_over_a_channel_that_has_moved,
+        lost_forwards::whole_images_refund_none_beside_an_orphaned_offer,
+        lost_forwards::whole_images_lose_none_that_a_third_peer_fails,
+        lost_forwards::whole_images_repeat_one_over_a_newer_channel,
+        lost_forwards::whole_images_repeat_none_over_a_channel_that_has_closed,
+        images::an_idle_standby_stops_them_with_no_peer,
+        images::an_idle_standby_stops_them_beside_its_peers,
+        images::an_adopted_proof_keeps_no_guarded_one_out,
+        images::no_greeting_clears_a_cluster_whose_current_store_is_proven_old,
+        proofs::a_proof_for_a_channel_that_ldk_has_closed_stops_both,
+        proofs::the_last_secret_of_a_received_payment_stops_the_cluster,
+        proofs::a_recovery_shows_the_stores_secrets_before_it_closes,
+        proofs::a_node_that_outlives_a_restore_gets_no_revoked_commitment_closed,
+        proofs::an_idle_standby_gets_no_revoked_commitment_closed,
+        restores::a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks,
+        restores::a_current_node_signs_nothing_after_a_rollback_under_it,
+        restores::an_adopted_channel_waits_for_its_peers_proof,
+        restores::a_channel_that_the_images_lack_stops_them,
+        restores::a_rollback_under_a_node_takes_nothing_from_its_store,
+        restores::an_idle_node_puts_its_store_back_and_the_real_disks_may_return,
+    ]);
     libtest_mimic::run(&arguments, trials).exit()
 }

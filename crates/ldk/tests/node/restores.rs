@@ -9,10 +9,11 @@ use ldk_rig::{
     by_hand, closes,
     disk::Image,
     old_cluster::{self, is_proven_behind},
-    payments::{self, Hop, Path},
+    payments::{self, Path},
     scene::{self, Guarded},
 };
-use lightning::{chain::channelmonitor::Balance, ln::channelmanager::PaymentId, util::persist::KVStoreSync};
+use lightning::{ln::channelmanager::PaymentId, util::persist::KVStoreSync};
+use quorumwatch_ldk::StartError;
 use trace::Op;
 
 use crate::{
@@ -44,33 +45,33 @@ pub fn a_node_that_has_read_an_image_stops_and_closes_nothing_on_the_real_disks(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
     let (mut world, path) = start_on_images(guarded(cluster)?)?;
-    let greeting = by_hand::rehearse(&world.c, world.b())?;
+    let (id, greeting) = (world.cluster_id(&path.bc)?, by_hand::rehearse(&world.c, world.b())?);
     world.b().handler.handle_channel_reestablish(world.c.id(), &greeting);
     world.run_until("the alarm", |world| world.has_alarm("is proven to be behind"))?;
     world.run_until("the proof", is_proven_behind)?;
-    closes::force_close(world.b(), &path.bc)?;
-    world.b.as_mut().context("B is off")?.notices.clear();
-    old_cluster::bring_real_disks_back(&mut world)?;
     world.run_until("B to stop", is_told_to_stop)?;
+    closes::force_close(world.b(), &path.bc)?;
     ensure!(world.store_of_b().write("app", "", "later", vec![2]).is_err(), "B writes on top of the image");
-    world.run_for(Duration::from_secs(2))?;
-    ensure!(!world.record(&path.bc)?.is_closing(), "B has closed a healthy channel");
-    let image = world.crash_b();
-    world.start_b(image.clone())?;
-    ensure!(world.store_of_b().read("app", "", "invoice").is_ok(), "B has lost a confirmed write");
-    world.connect_b()?;
-    world.pay_c(&path.bc, 5_000)
+    ensure!(!old_cluster::bring_real_disks_back(&mut world)?, "the real disks serve without B's epoch");
+    old_cluster::expect_refusal(&mut world, &[id])?;
+    ensure!(!world.is_spent(&path.bc)?, "B has closed a healthy channel");
+    Ok(())
 }
 
-pub fn a_current_node_starts_again_after_a_rollback_under_it(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn a_current_node_signs_nothing_after_a_rollback_under_it(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path) = guarded(cluster)?;
     old_cluster::back_up(&world)?;
     world.pay_c(&path.bc, 5_000)?;
+    let id = world.cluster_id(&path.bc)?;
     old_cluster::swap_in_images(&mut world)?;
     world.run_until("the alarm", |world| world.has_alarm("is proven to be behind"))?;
     world.run_until("the proof", is_proven_behind)?;
-    old_cluster::bring_real_disks_back(&mut world)?;
     world.run_until("B to stop", is_told_to_stop)?;
+    ensure!(world.store_of_b().write("app", "", "later", vec![2]).is_err(), "B writes on top of the image");
+    // B may have begun to put its store back.
+    if !old_cluster::bring_real_disks_back(&mut world)? {
+        return old_cluster::expect_refusal(&mut world, &[id]);
+    }
     let image = world.crash_b();
     world.start_b(image.clone())?;
     world.connect_b()?;
@@ -83,15 +84,13 @@ pub fn a_node_that_has_run_on_images_signs_no_old_commitment_on_the_real_disks(
     let (mut world, path) = start_on_images(adopt(cluster)?)?;
     world.store_of_b().write("app", "", "started", vec![1])?;
     world.crash_b();
-    old_cluster::bring_real_disks_back(&mut world)?;
-    world.start_b(Image::new())?;
-    for _ in 0..2 {
-        expect_keys(&world, &["invoice", "started"])?;
-        world.connect_b()?;
-        world.pay_c(&path.bc, 5_000)?;
-        world.save_b()?;
-        world.replace_b()?;
-    }
+    ensure!(
+        !old_cluster::bring_real_disks_back(&mut world)?,
+        "the real disks serve without a confirmed write"
+    );
+    ensure!(world.start_b(Image::new()).is_err(), "B goes on from one history");
+    old_cluster::expect_refusal(&mut world, &[])?;
+    ensure!(!world.is_spent(&path.bc)?, "the channel is closed");
     Ok(())
 }
 
@@ -175,7 +174,7 @@ pub fn an_idle_node_puts_its_store_back_and_the_real_disks_may_return(cluster: &
     world.run_until("the alarm", |world| world.has_alarm("puts its store back"))?;
     world.pay_c(&path.bc, 5_000)?;
     world.store_of_b().write("app", "", "later", vec![2])?;
-    old_cluster::bring_real_disks_back(&mut world)?;
+    old_cluster::mix_real_disks_in(&mut world)?;
     world.save_b()?;
     world.replace_b()?;
     expect_keys(&world, &["large", "later"])?;
@@ -197,58 +196,68 @@ fn run_long_on_images(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     Ok((world, path))
 }
 
-fn recover_on_the_real_disks(world: &mut Guarded) -> Result<()> {
+/// The refusal changes nothing, and the recovery signs no commitment, since either history's may be revoked.
+fn refuse_and_recover(world: &mut Guarded, path: &Path) -> Result<()> {
     world.crash_b();
-    old_cluster::bring_real_disks_back(world)?;
-    ensure!(!world.try_start_b(Image::new())?, "B goes on from one history");
-    world.recover_b(Image::new())
-}
-
-/// Each history has moved one adopted channel.
-pub fn a_recovery_has_the_keys_and_monitors_of_both_histories(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path) = run_long_on_images(cluster)?;
-    let claimable_sat = |world: &Guarded, hop: &Hop| {
-        let monitor = world.b().monitors.get_monitor(hop.id).ok().context("B has no monitor")?;
-        Ok::<_, anyhow::Error>(
-            monitor.get_claimable_balances().iter().map(Balance::claimable_amount_satoshis).sum::<u64>(),
-        )
-    };
-    world.save_b()?;
-    let on_images = [claimable_sat(&world, &path.ab)?, claimable_sat(&world, &path.bc)?];
-    recover_on_the_real_disks(&mut world)?;
+    old_cluster::mix_real_disks_in(world)?;
+    let before = scene::read_values(&world.cluster)?.1;
+    let error = world.start_b(Image::new()).err().context("B goes on from one history")?;
+    ensure!(error.to_string().contains("two histories"), "the start ended with {error}");
+    ensure!(scene::read_values(&world.cluster)?.1 == before, "the refused start has written");
+    world.recover_b(Image::new())?;
     for _ in 0..2 {
-        expect_keys(&world, &["invoice", "large"])?;
+        ensure!(world.b().manager.list_channels().is_empty(), "B has resumed a manager");
         ensure!(
-            claimable_sat(&world, &path.ab)? == on_images[0],
-            "A's monitor lacks what it paid on the images"
+            !signs_the_close_within(world, &path.bc, Duration::from_secs(2))?,
+            "B has signed a commitment"
         );
-        ensure!(claimable_sat(&world, &path.bc)? < on_images[1] - 20_000, "C's monitor is the images'");
         world.save_b()?;
         world.replace_b()?;
     }
     Ok(())
 }
 
-pub fn a_long_run_on_images_hides_no_fork(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world = outlast_the_trial_on_images(cluster)?;
-    recover_on_the_real_disks(&mut world)?;
-    let outcome = if expect_keys(&world, &["invoice", "large"]).is_ok() { "both" } else { "one" };
-    open_bug::expect_failure!("ldk-two-acting-histories-keep-one", outcome, right: "both", today: "one");
+/// Each history has moved one adopted channel.
+pub fn a_short_run_on_images_hides_no_fork(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = run_long_on_images(cluster)?;
     world.save_b()?;
-    world.replace_b()
+    refuse_and_recover(&mut world, &path)
 }
 
-fn outlast_the_trial_on_images(cluster: &Arc<Cluster>) -> Result<Guarded> {
-    let (world, _) = run_long_on_images(cluster)?;
+pub fn a_long_run_on_images_hides_no_fork(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path) = run_long_on_images(cluster)?;
     let store = world.store_of_b();
     (0..512).try_for_each(|_| store.write("app", "", "noise", Vec::new()))?;
     write_much(&world)?;
-    Ok(world)
+    refuse_and_recover(&mut world, &path)
+}
+
+/// B takes a payment and writes much, and the machines boot a second time.
+pub fn images_that_have_served_keep_their_history_and_the_real_disks_refuse(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path) = run_long_on_images(cluster)?;
+    world.crash_b();
+    old_cluster::black_out(&mut world)?;
+    world.start_b(Image::new())?;
+    world.store_of_b().write("app", "", "later", vec![2])?;
+    world.crash_b();
+    let before = scene::read_values(cluster)?.1;
+    ensure!(!old_cluster::bring_real_disks_back(&mut world)?, "the real disks serve");
+    ensure!(world.recover_b(Image::new()).is_err(), "B has written on the real disks");
+    old_cluster::expect_refusal(&mut world, &[])?;
+
+    ensure!(old_cluster::bring_real_disks_back(&mut world)?, "the images refuse too");
+    ensure!(scene::read_values(cluster)?.1 == before, "the images' history has changed");
+    world.start_b(Image::new())?;
+    expect_keys(&world, &["large", "later"])?;
+    ensure!(!world.is_spent(&path.bc)?, "the channel is closed");
+    Ok(())
 }
 
 pub fn a_node_on_images_stops_when_the_real_disks_return_under_it(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world = run_long_on_images(cluster)?.0;
-    old_cluster::bring_real_disks_back(&mut world)?;
+    old_cluster::mix_real_disks_in(&mut world)?;
     world.run_until("B to stop", is_told_to_stop)
 }
 
@@ -272,16 +281,22 @@ pub fn an_adopted_proof_alone_stops_the_images(cluster: &Arc<Cluster>) -> Result
     world.recover_b(Image::new())
 }
 
-pub fn the_real_disks_end_the_doubt_of_an_adopted_proof(cluster: &Arc<Cluster>) -> Result<()> {
+/// A fork of the store shows that some real disk has come, and not that the channel's record is from it.
+pub fn a_real_disk_among_the_images_ends_no_doubt(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, guarded, _) = hear_an_adopted_proof(cluster, true)?;
     world.crash_b();
-    old_cluster::bring_real_disks_back(&mut world)?;
-    world.recover_b(Image::new())?;
-    ensure!(world.record(&guarded)?.is_closing(), "the recovery has left a channel open");
-    Ok(())
+    old_cluster::mix_real_disks_in(&mut world)?;
+    let error = world.recover_b(Image::new()).err().and_then(|error| error.downcast().ok());
+    ensure!(matches!(error, Some(StartError::ClusterInDoubt(_))), "the recovery ended with {error:?}");
+    ensure!(!world.record(&guarded)?.is_closing(), "the recovery has frozen a channel in doubt");
+    scene::publish_the_close_of_c(&mut world, &guarded)?;
+    world.mine(1)?;
+    world.run_until("the freeze", |world| {
+        world.record(&guarded).is_ok_and(|record| record.frozen().is_some())
+    })?;
+    world.recover_b(Image::new())
 }
 
-/// No channel moves, so nothing else ends the trial.
 pub fn removals_free_room_after_a_blackout(cluster: &Arc<Cluster>) -> Result<()> {
     const QUOTA: usize = 16 << 20;
     let mut world: Guarded = scene::start(cluster)?;
