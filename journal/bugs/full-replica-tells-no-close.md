@@ -1,6 +1,6 @@
 # A full replica whose Bitcoin node is the only one that works is late to tell the node of failed HTLCs
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: an independent tester of the fix for [missed deadlines](full-replica-misses-deadlines.md)
 - Test: `the_node_is_told_of_an_htlc_that_has_timed_out` and `the_node_is_told_that_the_peer_has_closed_a_channel_whose_opening_was_missed` in `crates/claims/tests/chain/full_disks.rs`
@@ -9,8 +9,6 @@
 
 **Cause**, from reading the code. A replica tells of a failure only once it holds all that was saved, since any channel may have the preimage, and a full one does not catch up. A peer's close is told after a trusted look, which a watcher asks for only if its replica has stored the channel's history.
 
-**Mended.** A close that is understood gets its trusted look without the history, so the node hears of it at once.
+**Fix.** A close that is understood gets its trusted look without the history. And [an output that we took back depends on no other channel](../outcomes.md#the-chain-decides-an-output), so one trusted look lets a full replica tell its failure.
 
-**Left to try.** A failure that is told on less can refund a payer for an HTLC that was paid onward. The watcher would have to know that its views cover every channel that it has missed.
-
-**Bound.** The node is told within 5 s of a second Bitcoin node working.
+**Not covered.** An HTLC that the close lacks may have been paid in the commitment, which only the node's other channels show. A full replica that has missed updates tells that failure when it prunes the channel, and any other replica does within 5 s of its Bitcoin node working.

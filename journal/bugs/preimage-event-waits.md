@@ -11,4 +11,4 @@
 
 **Fix.** Any two peers count.
 
-**Cost.** A replica that reaches fewer than two peers still holds such an event back. One that hears first from two doubted peers may [miss a failure](failure-and-preimage-both-told.md).
+Since [the chain decides an output](../outcomes.md#the-chain-decides-an-output), another channel's preimage is told only for an HTLC that the close lacks, and waits for no catch-up. The test has such HTLCs now.

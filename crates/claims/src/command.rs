@@ -28,6 +28,8 @@ pub enum Command {
     FreezeClosed(ChannelName, Intent),
     FreezeForPeer(ChannelName, Intent),
     LearnPreimages(Vec<(ChannelName, Preimage)>),
+    /// Those of them that have paid for an HTLC that we offered on that channel.
+    KeepClaims(Vec<(ChannelName, channel::PaymentHash)>),
     KeepFirstBids(ChannelName, FirstBids),
     Prune(ChannelName),
     FlagMisfunded(ChannelName),
@@ -61,6 +63,7 @@ impl Command {
             Self::Freeze(id, intent) | Self::FreezeForPeer(id, intent) => replica.freeze(now, id, intent),
             Self::FreezeClosed(id, intent) => replica.freeze_closed(now, id, intent),
             Self::LearnPreimages(shown) => replica.learn_preimages(&shown),
+            Self::KeepClaims(claimed) => replica.keep_claims(&claimed),
             Self::KeepFirstBids(id, bids) => replica.keep_first_bids(id, bids),
             Self::Prune(id) => replica.prune(id),
             Self::FlagMisfunded(id) => replica.flag_misfunded(id),

@@ -11,7 +11,7 @@ mod sharing;
 
 use std::{
     cell::OnceCell,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
@@ -52,9 +52,8 @@ pub(super) struct Hashes {
     backlogs: BTreeMap<NodeId, Backlog>,
     /// The work done on each node's backlog since the last tick.
     spent: BTreeMap<NodeId, usize>,
-    /// The preimages of HTLCs that we offered on closing channels, which the node has yet to be told, each with
-    /// when it came. This replica may have missed a failure that outranks it, so it first catches up to then.
-    to_tell: VecDeque<(Time, ChannelName, Preimage)>,
+    /// The preimages of HTLCs that we offered on closing channels, which are new or newly claimed.
+    pub may_be_paid: Vec<(ChannelName, Preimage)>,
 }
 
 impl Hashes {
@@ -98,22 +97,29 @@ impl Hashes {
         if before.pruned != after.pruned || before.preimages().ne(after.preimages()) {
             self.note_preimages(before, after);
         }
-        if after.is_closing() {
+        if after.is_closing()
+            && (!before.is_closing() || before.pruned != after.pruned || before.facts != after.facts)
+        {
             self.note_paid_htlcs(before, after);
         }
     }
 
     /// The node may be waiting to hear what became of those that a closing channel still has.
     fn note_paid_htlcs(&mut self, before: &Channel, after: &Channel) {
-        let mut untold =
-            Vec::from_iter(after.preimages().filter(|kept| !before.is_closing() || lacks(before, *kept)));
+        let is_all_new = !before.is_closing() || before.pruned != after.pruned;
+        let is_new = |kept: &Preimage| {
+            is_all_new
+                || lacks(before, *kept)
+                || (after.is_claimed(kept.hash()) && !before.is_claimed(kept.hash()))
+        };
+        let mut untold = Vec::from_iter(after.preimages().filter(is_new));
         if !untold.is_empty() {
             // A tombstone lists no HTLC.
             let pending = if after.pruned { before } else { after }.pending_offers();
             let hashes: BTreeSet<_> = pending.map(|htlc| htlc.payment_hash).collect();
             untold.retain(|preimage| hashes.contains(&preimage.hash()));
         }
-        self.to_tell.extend(untold.into_iter().map(|preimage| (self.now, after.id, preimage)));
+        self.may_be_paid.extend(untold.into_iter().map(|preimage| (after.id, preimage)));
     }
 
     /// A forward that came and went while this replica was away shows only in the history.

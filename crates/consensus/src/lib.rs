@@ -354,7 +354,7 @@ impl Replica {
     pub fn effects(&mut self) -> &mut Effects {
         self.facts.send_on(&mut self.core);
         self.follow_hashes();
-        self.tell_final_closes();
+        self.tell_outcomes();
         if self.core.turn.end(self.core.now, !self.core.trusted.every_channel()) {
             self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
         }
@@ -481,7 +481,9 @@ impl Replica {
                     self.settle_suspicion(ended.id, ended.result.ok().map(|agreed| agreed.view))
                 }
                 Purpose::Missed => {
-                    missed::looked(core, ended.id, ended.result.ok().map(|agreed| agreed.view))
+                    let view = ended.result.ok().map(|agreed| agreed.view);
+                    view.iter().for_each(|view| self.tell_taken_back(view));
+                    missed::looked(&mut self.core, ended.id, view)
                 }
                 Purpose::Settling => {}
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),

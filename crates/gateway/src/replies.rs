@@ -66,13 +66,19 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
     let state = record.current();
     // A replica that has told of a failure may have yet to copy a preimage that came after it.
     let preimages: BTreeSet<_> = record.preimages().chain(on_chain.preimages.iter().copied()).collect();
-    let paid: HashSet<_> = preimages.iter().map(|preimage| preimage.hash()).collect();
+    let known: HashSet<_> = preimages.iter().map(|preimage| preimage.hash()).collect();
+    let is_paid = |hash: &channel::PaymentHash| record.pruned || record.is_claimed(*hash);
+    let told = on_chain.preimages.iter().map(|preimage| preimage.hash());
+    let paid = BTreeSet::from_iter(known.iter().copied().filter(is_paid).chain(told));
     let stored = record.failed_htlcs();
-    let outranks_it = |htlc: &FailedHtlc| !htlc.is_absent && stored.binary_search(htlc).is_ok();
+    let stands = |htlc: &&FailedHtlc| match htlc.is_absent {
+        true => !known.contains(&htlc.payment_hash),
+        false => !record.is_claimed(htlc.payment_hash) || stored.binary_search(htlc).is_ok(),
+    };
     // The chain is not asked about a pruned channel.
     let failures = BTreeSet::from_iter(stored.iter().filter(|_| record.pruned).chain(&on_chain.failed_htlcs));
-    let unpaid = failures.into_iter().filter(|htlc| !paid.contains(&htlc.payment_hash) || outranks_it(htlc));
-    let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
+    let unpaid = failures.into_iter().filter(stands);
+    let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !known.contains(&htlc.payment_hash));
     pb::Channel {
         channel: record.id.id.0,
         phase: phase(&ChannelBrief::of(record)).into(),
@@ -81,6 +87,7 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
         holder: state.and_then(|state| state.holder.to_proto()),
         counterparty: state.map(|state| state.counterparty.to_proto()).unwrap_or_default(),
         preimages: preimages.iter().map(|preimage| preimage.to_proto()).collect(),
+        paid_hashes: paid.iter().map(|hash| hash.to_proto()).collect(),
         failed_htlcs: unpaid.map(failed).collect(),
         unclaimed_htlcs: unspent.map(unclaimed).collect(),
         is_close_final: on_chain.is_close_final || record.pruned,

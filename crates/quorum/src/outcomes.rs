@@ -1,8 +1,8 @@
 //! What became of the HTLCs that we offered on a closed channel, and what its tombstone keeps.
 //!
-//! A replica stores a failure only if nothing that was saved before shows the preimage. One that we took back on chain
-//! then outranks any later preimage, which is another payment's. One that the close lacks yields to it, since the peer
-//! may have been paid in the commitment itself.
+//! The chain decides an HTLC that has an output: it is paid if the channel's own close shows the preimage, and else it
+//! fails once we have taken it back. One that the close lacks yields to any preimage of the node's, since the peer may
+//! have been paid in the commitment itself.
 
 use std::collections::BTreeSet;
 
@@ -26,17 +26,40 @@ impl Channel {
         failed
     }
 
-    /// The hashes of which we have taken back every HTLC that may have been paid here.
+    /// Whether the channel's own close has shown the preimage, for an HTLC that we offered.
+    pub fn is_claimed(&self, hash: PaymentHash) -> bool {
+        [Fact::Claimed(hash), Fact::PartlyPaid(hash)]
+            .iter()
+            .any(|fact| self.facts.binary_search(fact).is_ok())
+    }
+
+    /// The facts that say so. They name no expiry, so the claim of one part must not void another's failure.
+    pub fn claims_of(&self, hashes: impl Iterator<Item = PaymentHash>) -> Vec<Fact> {
+        let parts =
+            BTreeSet::from_iter(self.pending_offers().map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)));
+        let taken_back = self.taken_back();
+        let claim = |hash| {
+            let has_other_parts = parts.range((hash, 0)..=(hash, u32::MAX)).nth(1).is_some();
+            if has_other_parts && !taken_back.contains(&hash) {
+                Fact::PartlyPaid(hash)
+            } else {
+                Fact::Claimed(hash)
+            }
+        };
+        hashes.map(claim).collect()
+    }
+
+    /// The hashes of which we have taken back every HTLC that we offered here.
     pub fn taken_back(&self) -> BTreeSet<PaymentHash> {
         let failed = self.failed_htlcs().into_iter().filter(|htlc| !htlc.is_absent);
         let failed = BTreeSet::from_iter(failed.map(|htlc| (htlc.payment_hash, htlc.cltv_expiry)));
         let mut hashes = BTreeSet::from_iter(failed.iter().map(|(hash, _)| *hash));
-        // One that only a revoked commitment lists has ended, and had it been paid, no failure would be stored.
+        // One that only a revoked commitment lists has ended off chain, and the node knows how.
         let state = self.furthest().filter(|_| !failed.is_empty());
         let commitments = state.into_iter().flat_map(|state| self.unrevoked_commitments(state));
         for htlc in commitments.flat_map(|commitment| commitment.htlcs.iter()) {
-            if htlc.direction == Direction::Received
-                || !failed.contains(&(htlc.payment_hash, htlc.cltv_expiry))
+            if htlc.direction == Direction::Offered
+                && !failed.contains(&(htlc.payment_hash, htlc.cltv_expiry))
             {
                 hashes.remove(&htlc.payment_hash);
             }
@@ -45,11 +68,17 @@ impl Channel {
         hashes
     }
 
-    /// The preimages that the node is shown on this channel.
+    /// The preimages that the node is shown on this channel. One that a received HTLC needs is never hidden.
     pub fn shown_preimages(&self) -> impl Iterator<Item = Preimage> {
-        let taken_back = self.taken_back();
-        self.preimages()
-            .filter(move |preimage| taken_back.is_empty() || !taken_back.contains(&preimage.hash()))
+        let mut hidden = self.taken_back();
+        let state = self.furthest().filter(|_| !hidden.is_empty());
+        let commitments = state.into_iter().flat_map(|state| self.unrevoked_commitments(state));
+        for htlc in commitments.flat_map(|commitment| commitment.htlcs.iter()) {
+            if htlc.direction == Direction::Received {
+                hidden.remove(&htlc.payment_hash);
+            }
+        }
+        self.preimages().filter(move |preimage| hidden.is_empty() || !hidden.contains(&preimage.hash()))
     }
 
     /// For a copy that goes to a client.
@@ -108,7 +137,11 @@ impl Channel {
         let (offered, live) =
             (FxHashSet::from_iter(offered.map(|htlc| htlc.payment_hash)), self.live_hashes());
         let may_have_missed = self.frozen().is_none() || self.is_outdated();
-        let is_paid = |hash| offered.contains(&hash) || (may_have_missed && !live.contains(&hash));
-        self.shown_preimages().filter(|preimage| is_paid(preimage.hash())).collect()
+        let taken_back = self.taken_back();
+        let is_paid = |hash| {
+            !taken_back.contains(&hash)
+                && (offered.contains(&hash) || (may_have_missed && !live.contains(&hash)))
+        };
+        self.preimages().filter(|preimage| is_paid(preimage.hash())).collect()
     }
 }

@@ -69,9 +69,9 @@ pub enum Fact {
     Doubt(Doubt),
     /// The node may have been told so.
     Failed(FailedHtlc),
-    /// The channel's own close has shown this preimage after the failure, which takes a reorg of over six blocks.
+    /// The channel's own close has shown this preimage. It voids a failure, which takes a reorg of over six blocks.
     Claimed(PaymentHash),
-    /// For a tombstone: beside the HTLC that failed, one with another expiry was paid.
+    /// One of several HTLCs with this hash was paid, and the failure of one with another expiry stands.
     PartlyPaid(PaymentHash),
     /// For a tombstone: how many commitments we had when it froze, and the one basepoint that depends on which release
     /// opened the channel.

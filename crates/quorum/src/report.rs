@@ -104,11 +104,13 @@ pub struct UnclaimedHtlc {
     pub claimable_sat: u64,
 }
 
-/// What has become of the HTLCs that we offered on a channel whose close is final. Both are sorted.
+/// What has become of the HTLCs that we offered on a channel whose close is final. Each is sorted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Unpaid {
     pub failed: Vec<FailedHtlc>,
     pub unclaimed: Vec<UnclaimedHtlc>,
+    /// The hashes of the pending ones that the close lacks. Any preimage of the node's pays those.
+    pub absent: Vec<PaymentHash>,
 }
 
 /// What the chain has shown of a channel.
@@ -118,7 +120,7 @@ pub struct OnChain {
     pub is_misfunded: bool,
     /// A spend of the funding output is six blocks deep, so an HTLC too small for an output is over.
     pub is_close_final: bool,
-    /// The channel's, as those replicas hold them that call its close final. A majority may not have copied them yet.
+    /// Those of the HTLCs that we offered and that are paid: the close has shown the preimage, or lacks the HTLC.
     pub preimages: Vec<Preimage>,
     /// Sorted.
     pub failed_htlcs: Vec<FailedHtlc>,

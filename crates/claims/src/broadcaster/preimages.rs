@@ -88,7 +88,7 @@ fn unrevealed(case: &Case) -> impl Iterator<Item = (OutPoint, PaymentHash)> {
     let outputs = case.closure.iter().flat_map(|closure| &closure.outputs);
     outputs.filter_map(|output| match output.role {
         Role::Htlc(htlc)
-            if htlc.direction == Direction::Offered && !case.revealed.contains(&htlc.payment_hash) =>
+            if htlc.direction == Direction::Offered && !case.claimed.contains(&htlc.payment_hash) =>
         {
             Some((OutPoint::new(case.spend.txid, output.vout), htlc.payment_hash))
         }

@@ -239,7 +239,9 @@ impl Engine {
         // They go first, since no channel may be pruned, nor the node told, before they are kept.
         let shown = std::mem::take(&mut self.channels.unsaved_preimages);
         let learning = shown.chunks(PREIMAGES_PER_COMMAND).map(|some| Command::LearnPreimages(some.to_vec()));
-        self.effects.commands.splice(..0, learning);
+        let claimed = std::mem::take(&mut self.channels.unsaved_claims);
+        let keeping = claimed.chunks(PREIMAGES_PER_COMMAND).map(|some| Command::KeepClaims(some.to_vec()));
+        self.effects.commands.splice(..0, learning.chain(keeping));
         std::mem::take(&mut self.effects)
     }
 

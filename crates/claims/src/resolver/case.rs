@@ -54,6 +54,8 @@ pub(crate) struct Case {
     pub announced: Option<Spender>,
     /// The hashes whose preimages this channel brought to light.
     pub revealed: BTreeSet<PaymentHash>,
+    /// Those of them that did not come from a claim of ours.
+    pub claimed: BTreeSet<PaymentHash>,
     /// The outputs that a sibling cluster was seen claiming, each with the height until which it is left to do so.
     pub ceded: BTreeMap<OutPoint, u32>,
     /// Everything of ours is claimed and buried.
@@ -94,6 +96,8 @@ pub(crate) struct Assessment {
     pub undecided_until: u32,
     pub watched: BTreeSet<OutPoint>,
     pub preimages: Vec<Preimage>,
+    /// Those by which we took a received HTLC. They say nothing of an offered one.
+    pub own_preimages: Vec<Preimage>,
     /// The next height at which this changes with no transaction's help.
     pub wake: Option<u32>,
     pub waiting: bool,
@@ -135,6 +139,7 @@ impl Case {
             identifying: false,
             announced: None,
             revealed: BTreeSet::new(),
+            claimed: BTreeSet::new(),
             ceded: BTreeMap::new(),
             resolved: false,
             waiting: true,
@@ -392,7 +397,9 @@ impl<'a> Assessor<'a> {
         let inputs = spend.transaction.input.iter().filter(|input| input.previous_output == outpoint);
         let mut shown =
             inputs.flat_map(|input| &input.witness).filter_map(|item| item.try_into().ok().map(Preimage));
-        self.result.preimages.extend(shown.find(|preimage| preimage.hash() == htlc.payment_hash));
+        let Assessment { preimages, own_preimages, .. } = &mut self.result;
+        let list = if htlc.direction == Direction::Offered { preimages } else { own_preimages };
+        list.extend(shown.find(|preimage| preimage.hash() == htlc.payment_hash));
         self.second_stage(outpoint, spend);
     }
 

@@ -15,17 +15,26 @@ use crate::tracker::deadlines::{PROMPT, htlcs_due};
 use crate::tracker::index::{Arrival, params};
 
 impl Engine {
-    /// Tells the node of a preimage that a closed channel has shown, and has it saved wherever it is of use. Returns
-    /// whether it is new.
+    /// The close has shown the preimage of what is or may be an HTLC that we offered, so that is paid. Returns whether
+    /// it is new.
     pub(crate) fn reveal(&mut self, id: ChannelName, preimage: Preimage) -> bool {
-        let (channels, hash) = (&mut self.channels, preimage.hash());
-        let is_new = channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(hash));
+        self.spread(id, preimage);
+        let is_new =
+            self.channels.cases.get_mut(&id).is_some_and(|case| case.claimed.insert(preimage.hash()));
         if is_new {
-            channels.preimages.insert(id, preimage);
-            channels.unsaved_preimages.push((id, preimage));
+            self.channels.unsaved_claims.push((id, preimage.hash()));
             self.command(Command::Publish(Event::Preimage { channel: id, preimage }));
         }
         is_new
+    }
+
+    /// Has a preimage that a closed channel has shown saved wherever it is of use.
+    fn spread(&mut self, id: ChannelName, preimage: Preimage) {
+        let channels = &mut self.channels;
+        if channels.cases.get_mut(&id).is_some_and(|case| case.revealed.insert(preimage.hash())) {
+            channels.preimages.insert(id, preimage);
+            channels.unsaved_preimages.push((id, preimage));
+        }
     }
 
     pub(crate) fn refresh(&mut self, id: ChannelName) {
@@ -166,6 +175,7 @@ impl Engine {
             events.push(Event::FundingSpent { channel: id, txid, by });
         }
         self.effects.commands.extend(events.into_iter().map(Command::Publish));
+        assessment.own_preimages.into_iter().for_each(|preimage| self.spread(id, preimage));
         assessment.preimages.into_iter().for_each(|preimage| _ = self.reveal(id, preimage));
         self.read_story(record, params);
         self.tell_of_case(id);

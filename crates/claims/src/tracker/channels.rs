@@ -42,6 +42,7 @@ pub(crate) struct Channels {
     pub preimages: shown::Shown,
     /// Those that go to the replica with the next effects.
     pub unsaved_preimages: Vec<(ChannelName, Preimage)>,
+    pub unsaved_claims: Vec<(ChannelName, channel::PaymentHash)>,
     pub missed: missed::Missed,
     openness: openness::Openness,
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::OutPoint;
-use channel::{ChannelName, Direction, PaymentHash};
+use channel::{ChannelName, Commitment, Direction, PaymentHash};
 use quorum::{Channel, FailedHtlc, UnclaimedHtlc, Unpaid};
 
 use crate::Command;
@@ -90,7 +90,7 @@ impl Engine {
             return self.command(Command::ReportFinalClose(id, unpaid));
         }
         let mut overdue = overdue(record, is_final);
-        overdue.retain(|htlc| case.is_none_or(|case| !case.revealed.contains(&htlc.payment_hash)));
+        overdue.retain(|htlc| case.is_none_or(|case| !case.claimed.contains(&htlc.payment_hash)));
         if is_read && !overdue.is_empty() {
             self.command(Command::ReportOverdue(id, overdue));
         }
@@ -135,17 +135,30 @@ fn overdue(record: &Channel, mut is_final: impl FnMut(u32) -> bool) -> Vec<Uncla
     .collect()
 }
 
+/// How many of each hash and expiry we offered, in the commitment that has the most.
+fn count_twins<'a>(commitments: impl Iterator<Item = &'a Commitment>) -> BTreeMap<(PaymentHash, u32), usize> {
+    let mut most = BTreeMap::new();
+    for commitment in commitments {
+        let mut twins = BTreeMap::new();
+        for htlc in commitment.htlcs.iter().filter(|htlc| htlc.direction == Direction::Offered) {
+            let name = (htlc.payment_hash, htlc.cltv_expiry);
+            let (count, most) = (twins.entry(name).or_insert(0), most.entry(name).or_insert(0));
+            *count += 1;
+            *most = (*count).max(*most);
+        }
+    }
+    most
+}
+
 /// The frozen state's offered HTLCs that the counterparty can no longer claim, or that should be ours by now. One
-/// whose preimage is known is left out, since it is to be settled upstream.
+/// whose preimage the close has shown is left out, since it is to be settled upstream.
 fn unpaid(record: &Channel, case: &Case, closure: &Closure, mut is_final: impl FnMut(u32) -> bool) -> Unpaid {
-    let paid: BTreeSet<_> =
-        record.preimages().map(|preimage| preimage.hash()).chain(case.revealed.iter().copied()).collect();
+    let states = || record.furthest().into_iter();
+    let pending = count_twins(states().flat_map(|state| record.unrevoked_commitments(state)));
+    let mut listed = count_twins(states().flat_map(|state| state.live_commitments()));
+    listed.retain(|(hash, _), _| !case.claimed.contains(hash) && !record.is_claimed(*hash));
     // Twins are told apart by nothing that the chain shows, so they are told together.
-    let mut offered: BTreeMap<(PaymentHash, u32), Vec<&Output>> =
-        (record.furthest().into_iter().flat_map(|state| state.live_htlcs()))
-            .filter(|htlc| htlc.direction == Direction::Offered && !paid.contains(&htlc.payment_hash))
-            .map(|htlc| ((htlc.payment_hash, htlc.cltv_expiry), Vec::new()))
-            .collect();
+    let mut offered: BTreeMap<_, Vec<&Output>> = listed.keys().map(|name| (*name, Vec::new())).collect();
     for output in &closure.outputs {
         if let Role::Htlc(htlc) = output.role
             && htlc.direction == Direction::Offered
@@ -155,8 +168,12 @@ fn unpaid(record: &Channel, case: &Case, closure: &Closure, mut is_final: impl F
     }
     let mut unpaid = Unpaid::default();
     for ((payment_hash, cltv_expiry), mut outputs) in offered {
-        let is_absent = outputs.is_empty();
-        // Only we can spend an HTLC that we offered without showing its preimage, which `Case::revealed` would hold.
+        // The commitment may have paid the peer for any twin that it lacks.
+        let is_absent = outputs.len() < listed[&(payment_hash, cltv_expiry)];
+        unpaid.absent.extend(
+            (is_absent && pending.contains_key(&(payment_hash, cltv_expiry))).then_some(payment_hash),
+        );
+        // Only we can spend an HTLC that we offered without showing its preimage, which `Case::claimed` would hold.
         outputs.retain(
             |output| !matches!(fate(case, output), Some(Fate::Spent(spend)) if is_final(spend.height)),
         );

@@ -64,14 +64,7 @@ fn the_node_is_told_of_an_htlc_that_has_timed_out() {
         leave_only_the_last_node(&mut world);
         world.mine(45);
         assert!(world.is_closed(id));
-        let is_told =
-            |world: &World| world.events.iter().any(|event| matches!(event, Event::HtlcFailed { .. }));
-        if is_full {
-            open_bug::expect_failure!("full-replica-tells-no-close", u8::from(!is_told(&world)), right: 0, today: 1);
-            world.machine(0).reaches_chain = true;
-            world.wait(5_000);
-        }
-        assert!(is_told(&world));
+        assert!(world.events.iter().any(|event| matches!(event, Event::HtlcFailed { .. })));
     }
 }
 

@@ -98,7 +98,7 @@ fn an_htlc_that_the_counterparty_claims_never_fails() {
     assert!(found.is_close_final && found.failed_htlcs.is_empty() && told(&world).is_empty());
 }
 
-fn preimages_read(world: &mut World, channel: ChannelName) -> Vec<Preimage> {
+pub fn preimages_read(world: &mut World, channel: ChannelName) -> Vec<Preimage> {
     let Ok(Reply::Channel(record)) = world.run(Operation::Read { channel }) else { panic!("no answer") };
     record.preimages().collect()
 }
@@ -112,7 +112,7 @@ fn forward(world: &mut World) -> [ChannelName; 2] {
 }
 
 /// Our commitment drops the HTLCs, while theirs still lists them.
-fn remove_from_ours(world: &mut World, id: ChannelName) {
+pub fn remove_from_ours(world: &mut World, id: ChannelName) {
     let state = world.state(id).next(0, 0);
     let step = channel::Step { counterparty: None, ..world.step_to(&state) };
     world.save(id, step).unwrap();
@@ -129,7 +129,7 @@ fn assert_paid(world: &mut World, id: ChannelName) {
     assert_eq!(preimages_read(world, id), [preimage(0)]);
 }
 
-fn is_told_paid(world: &World, channel: ChannelName) -> bool {
+pub fn is_told_paid(world: &World, channel: ChannelName) -> bool {
     world.events.contains(&Event::Preimage { channel, preimage: preimage(0) })
 }
 
@@ -457,7 +457,7 @@ fn timed_out_and_retried(world: &mut World, away: Option<u8>) -> [ChannelName; 2
     [onward, incoming]
 }
 
-fn assert_failed(world: &mut World, id: ChannelName) {
+pub fn assert_failed(world: &mut World, id: ChannelName) {
     let found = on_chain(world, id);
     assert_eq!((found.failed_htlcs.len(), found.preimages, preimages_read(world, id)), (1, vec![], vec![]));
     assert!(!is_told_paid(world, id));
@@ -501,12 +501,17 @@ fn a_failure_outlasts_a_retry_that_is_claimed_on_chain() {
 
 #[test]
 fn a_part_that_has_failed_does_not_hide_that_a_later_one_on_its_channel_is_paid() {
-    let mut world = World::new();
+    let mut world = crate::rival::world();
     let id = world.open();
-    world.carry(id, &[5, 60].map(|blocks| world.htlc(Offered, 0, SAT, blocks))).unwrap();
+    world
+        .carry(id, &[(SAT, 5), (2 * SAT, 60)].map(|(sat, blocks)| world.htlc(Offered, 0, sat, blocks)))
+        .unwrap();
     world.mine(20);
     let failed = told(&world);
-    world.save_preimages(id, [0]);
+    let claim = crate::outcomes::peers_claim(&mut world, id, 2 * SAT);
+    world.give_to_miner([claim]);
+    world.mine(1);
+    assert!(is_told_paid(&world, id));
     for _ in 0..10 {
         assert_eq!((failed.len(), on_chain(&mut world, id).failed_htlcs), (1, failed.clone()));
         assert_eq!(preimages_read(&mut world, id), [preimage(0)]);
@@ -524,9 +529,10 @@ fn a_closing_channel_tells_another_channels_preimage_while_no_majority_is_truste
         let parts = [world.open(), world.open()];
         for id in parts {
             world.carry(id, &[world.htlc(Offered, 0, SAT, 100)]).unwrap();
+            remove_from_ours(&mut world, id);
         }
         world.close(&parts, 6);
-        world.mine(1);
+        world.mine(9);
         replicas().for_each(|replica| world.kill(replica));
         (0..back).for_each(|replica| world.start(replica, Condition::Unproven));
         world.wait(4000);
@@ -554,8 +560,7 @@ fn a_failure_is_not_followed_by_a_preimage_while_the_replicas_that_told_it_are_a
     world.carry(incoming, &[world.htlc(Received, 0, SAT, 900)]).unwrap();
     world.save_preimages(incoming, [0]);
     world.wait(10_000);
-    let both = u8::from(is_told_paid(&world, onward));
-    open_bug::expect_failure!("failure-and-preimage-both-told", both, right: 0, today: 1);
+    assert!(!is_told_paid(&world, onward));
 }
 
 #[test]

@@ -68,13 +68,15 @@ fn frequent_subscribers_hold_up_no_new_event_and_get_the_old_ones() {
 
 #[test]
 fn a_preimage_that_only_the_disks_still_have_is_told_after_a_restart() {
-    let mut world = World::new();
+    let mut world = crate::rival::world();
     let id = world.open();
     world.carry(id, &[world.htlc(channel::Direction::Offered, 0, 1_000_000, 400)]).unwrap();
-    world.close(&[id], 6);
-    world.mine(1);
+    world.close(&[id], 1);
+    world.mine(2);
     world.drops = |message| matches!(message.body, quorum::Body::Request(quorum::Request::Events { .. }));
-    world.save_preimages(id, [0]);
+    let claim = crate::outcomes::peers_claim(&mut world, id, 1_000_000);
+    world.chain.broadcast(&[claim]).unwrap();
+    world.wait(2000);
     replicas().for_each(|replica| world.machine(replica).reaches_chain = false);
     world.restart_all();
     world.drops = |_| false;

@@ -1,4 +1,4 @@
-//! Passing on each preimage: to the channels that have its hash, the node and the watcher.
+//! Passing on each preimage: to the node's channels that have its hash, and to the watcher.
 //!
 //! One hash may be on any number of a node's channels. So that work is charged to the node that owns them, and what
 //! exceeds its allowance waits for a later tick.
@@ -9,11 +9,11 @@ use std::{
 };
 
 use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
-use quorum::{Channel, Event, Fact, MAX_FACTS, Receivers};
+use quorum::{Channel, Fact, MAX_FACTS, Receivers};
 use rustc_hash::FxHashSet;
 
 use super::{Hashes, lacks, lists};
-use crate::{Action, Notice, Replica, core::Core, facts};
+use crate::{Action, Notice, Replica, core::Core, facts, reserve};
 
 /// For each node in each tick, counted in HTLCs that are read. That many take about half a millisecond.
 const ALLOWANCE: usize = 16_384;
@@ -152,14 +152,9 @@ impl Replica {
     /// Keeps the preimages that the closes of these channels have shown, on every channel with an HTLC for one.
     /// A channel's whole record is gone through once for each call, so they should come together.
     pub fn learn_preimages(&mut self, shown: &[(ChannelName, Preimage)]) {
-        let waiting = self.core.hashes.to_tell.len();
         for of_one in shown.chunk_by(|(one, _), (other, _)| one == other) {
             self.core.hashes.to_share.extend(of_one);
             of_one.iter().for_each(|&(id, preimage)| self.core.hashes.share(id, preimage));
-            let taken_back = self.core.record(of_one[0].0).taken_back();
-            let undone = of_one.iter().map(|(_, preimage)| preimage.hash());
-            let undone = undone.filter(|hash| taken_back.contains(hash));
-            facts::keep(&mut self.core, of_one[0].0, undone.map(Fact::Claimed).collect());
             // It may have missed the HTLC for good, and its peers copy the preimage from here.
             if self.core.disk.is_full {
                 let facts = of_one.iter().map(|(_, preimage)| Fact::Preimage(*preimage));
@@ -167,37 +162,20 @@ impl Replica {
             }
         }
         share_preimages(&mut self.core);
-        // No failure outranks what the channel's own close shows.
-        let shown = BTreeSet::from_iter(shown);
-        for (at, channel, preimage) in self.core.hashes.to_tell.split_off(waiting) {
-            match shown.contains(&(channel, preimage)) {
-                true => self.events.push(Event::Preimage { channel, preimage }),
-                false => self.core.hashes.to_tell.push_back((at, channel, preimage)),
-            }
-        }
     }
 
-    /// For a channel that is about to be pruned.
-    pub(crate) fn tell_preimages_of(&mut self, id: ChannelName) {
-        self.core.hashes.to_tell.retain(|&(_, channel, preimage)| {
-            if channel == id {
-                self.events.push(Event::Preimage { channel, preimage });
-            }
-            channel != id
-        });
+    /// Stores that these channels' own closes have shown the preimages of HTLCs that we offered.
+    pub fn keep_claims(&mut self, claimed: &[(ChannelName, PaymentHash)]) {
+        for of_one in claimed.chunk_by(|(one, _), (other, _)| one == other) {
+            let record = reserve::with_unstored(&self.core, self.core.record(of_one[0].0));
+            facts::keep(&mut self.core, record.id, record.claims_of(of_one.iter().map(|(_, hash)| *hash)));
+        }
     }
 
     pub(crate) fn follow_hashes(&mut self) {
         share_preimages(&mut self.core);
         let core = &mut self.core;
         (core.hashes.now, core.hashes.order.current_as_of) = (core.now, self.catch_up.current_as_of());
-        // Doubted peers count too: a preimage cannot wait for the end of a blackout.
-        let level = self.catch_up.level_as_of();
-        while let Some((_, channel, preimage)) =
-            core.hashes.to_tell.pop_front_if(|(at, ..)| Some(*at) <= level)
-        {
-            self.events.push(Event::Preimage { channel, preimage });
-        }
         while let Some(id) = core.hashes.retold.pop_first() {
             let htlcs = core.hashes.late.get(&id).cloned().unwrap_or_default();
             core.effects.now.push(Action::Notify(Notice::LateHtlcs { id, htlcs }));

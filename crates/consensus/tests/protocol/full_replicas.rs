@@ -69,10 +69,10 @@ fn a_replica_that_has_missed_updates_vouches_for_no_fee_wallet() {
 
 #[test]
 fn five_full_replicas_tell_of_a_failed_htlc_unless_they_have_missed_something() {
-    for reporting in [0..2, 2..5] {
+    for (reporting, is_absent) in [(0..2, true), (2..5, true), (0..2, false), (2..5, false)] {
         let mut bench = Bench::new();
         fill(&mut bench, 0..2);
-        let (_, failed) = offer(&mut bench);
+        let failed = FailedHtlc { is_absent, ..offer(&mut bench).1 };
         fill(&mut bench, 2..5);
         let now = bench.now;
         let reporters = bench.replicas[reporting.clone()].iter_mut().flatten();
@@ -82,8 +82,32 @@ fn five_full_replicas_tell_of_a_failed_htlc_unless_they_have_missed_something() 
         bench.wait(1000);
         let found = on_chain(&mut bench);
         let is_current = reporting.start == 2;
-        assert_eq!((found.is_close_final, found.failed_htlcs == [failed]), (is_current, is_current));
+        assert_eq!(
+            (found.is_close_final, found.failed_htlcs == [failed]),
+            (is_current, is_current || !is_absent)
+        );
     }
+}
+
+/// The peer's claim was in another replica's mempool only, and our timeout has won.
+#[test]
+fn a_full_replica_looks_for_a_claim_before_it_tells_of_a_failure() {
+    let mut bench = Bench::new();
+    fill(&mut bench, 0..1);
+    let (preimage, failed) = offer(&mut bench);
+    let seer = bench.replicas[4].as_mut().unwrap();
+    seer.learn_preimages(&[(B, preimage)]);
+    seer.keep_claims(&[(B, preimage.hash())]);
+    bench.wait(1000);
+    let (now, full) = (bench.now, bench.replicas[0].as_mut().unwrap());
+    full.report_final_close(now, B, Unpaid { failed: vec![failed], ..Unpaid::default() });
+    bench.wait(1000);
+    let Answer::Events { events, .. } =
+        bench.replicas[0].as_ref().unwrap().events_after(B.node, Default::default())
+    else {
+        panic!("no events")
+    };
+    assert!(!events.iter().any(|event| matches!(event, quorum::Event::HtlcFailed { .. })));
 }
 
 #[test]
@@ -116,6 +140,7 @@ fn a_final_close_comes_with_a_preimage_that_no_peer_has_copied_yet() {
     });
     let (now, first) = (bench.now, bench.replicas[0].as_mut().unwrap());
     first.learn_preimages(&[(B, preimage)]);
+    first.keep_claims(&[(B, preimage.hash())]);
     first.report_final_close(now, B, Unpaid::default());
     bench.wait(1000);
     let found = on_chain(&mut bench);

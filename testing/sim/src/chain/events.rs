@@ -76,6 +76,9 @@ impl World {
                 let name = (channel, htlc.payment_hash, htlc.cltv_expiry);
                 self.told().failed.insert(name);
                 self.told().taken_back.extend((!htlc.is_absent).then_some(name));
+                let has_changed = self.truth().told.paid.contains(&(channel, htlc.payment_hash))
+                    && self.is_taken_back(channel, htlc.payment_hash);
+                require!(self.record, !has_changed, "an HTLC has one outcome", "{event:?}");
             }
             Event::HtlcUnclaimed { htlc, .. } => {
                 let is_true =
@@ -95,7 +98,8 @@ impl World {
     /// Whether the node has been told that of each of the channel's HTLCs with this hash.
     fn is_taken_back(&self, id: ChannelName, hash: PaymentHash) -> bool {
         let htlcs = self.oracle.frozen(id).into_iter().flat_map(|state| state.live_htlcs());
-        let mut htlcs = htlcs.filter(|htlc| htlc.payment_hash == hash).peekable();
+        let mut htlcs =
+            htlcs.filter(|htlc| htlc.payment_hash == hash && htlc.direction == Direction::Offered).peekable();
         htlcs.peek().is_some()
             && htlcs.all(|htlc| self.truth().told.taken_back.contains(&(id, hash, htlc.cltv_expiry)))
     }
@@ -111,7 +115,7 @@ impl World {
         let saved_before = self.truth().told.saved_before.get(&(id, htlc.payment_hash));
         require!(
             self.record,
-            saved_before.is_none_or(|at| *at > final_at),
+            !is_absent || saved_before.is_none_or(|at| *at > final_at),
             "a paid HTLC never fails",
             "{htlc:?} of {id}"
         );
@@ -142,12 +146,9 @@ impl World {
             let is_paid = paid.contains(&(id, payment_hash));
             let saved_before = self.truth().told.saved_before.get(&(id, payment_hash));
             let is_told = match self.fate(id, payment_hash, cltv_expiry) {
-                // The preimage came once the failure was final.
-                Fate::Lost { height, .. }
-                    if saved_before >= Some(&(height + FINAL_DEPTH))
-                        && self.is_taken_back(id, payment_hash) =>
-                {
-                    true
+                // A claim in a mempool may have lost to our timeout.
+                Fate::Lost { is_absent: false, .. } => {
+                    failed.contains(&(id, payment_hash, cltv_expiry)) || (is_paid && is_kept)
                 }
                 _ if saved_before.is_some() => is_paid && is_kept,
                 Fate::Claimed => is_paid && is_kept,
@@ -171,7 +172,13 @@ impl World {
             let htlc = &output.htlc;
             (htlc.direction, htlc.payment_hash, htlc.cltv_expiry) == (Direction::Offered, hash, expiry)
         });
-        let mut is_absent = true;
+        let name = (Direction::Offered, hash, expiry);
+        let twins = |one: &channel::Commitment| {
+            one.htlcs.iter().filter(|it| (it.direction, it.payment_hash, it.cltv_expiry) == name).count()
+        };
+        let listed =
+            self.oracle.frozen(id).into_iter().flat_map(|state| state.live_commitments()).map(twins).max();
+        let is_absent = outputs.clone().count() < listed.unwrap_or(0).max(1);
         for output in outputs {
             let Some((spender, spent_at)) = spend(OutPoint::new(txid, output.vout)) else {
                 return Fate::Claimable;
@@ -180,7 +187,7 @@ impl World {
             if items.filter_map(|item| item.try_into().ok()).any(|shown| Preimage(shown).hash() == hash) {
                 return Fate::Claimed;
             }
-            (height, is_absent) = (height.max(spent_at), false);
+            height = height.max(spent_at);
         }
         Fate::Lost { height, is_absent }
     }

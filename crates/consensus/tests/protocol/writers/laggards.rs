@@ -60,7 +60,7 @@ fn an_htlc_that_was_taken_back_yields_only_to_a_preimage_in_its_own_close() {
     bench.wait(500);
     bench.run(0, Operation::Facts { channel: B, facts: vec![Fact::Preimage(preimage)] }).unwrap();
     assert_eq!(outcome(&mut bench), (failed, vec![]));
-    bench.replicas[0].as_mut().unwrap().learn_preimages(&[(B, preimage)]);
+    bench.replicas[0].as_mut().unwrap().keep_claims(&[(B, preimage.hash())]);
     assert_eq!(outcome(&mut bench), (vec![], vec![preimage]));
 }
 

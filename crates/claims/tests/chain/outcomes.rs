@@ -1,0 +1,128 @@
+//! The chain decides an HTLC that has an output, so it has one outcome wherever its preimage turns up.
+
+use bitcoin::{OutPoint, Transaction};
+use channel::ChannelName;
+use channel::Direction::{Offered, Received};
+use quorum::{Condition, replicas};
+
+use crate::refunds::{assert_failed, is_told_paid, on_chain, preimages_read, told};
+use crate::rival::{self, Target};
+use crate::world::{World, payments::preimage};
+
+const SAT: u64 = 1_000_000;
+
+fn output_of(world: &World, id: ChannelName, sat: u64) -> OutPoint {
+    let close = world.chain.spender(world.funding(id)).unwrap().transaction;
+    let vout = close.output.iter().position(|output| output.value.to_sat() == sat).unwrap();
+    OutPoint::new(close.compute_txid(), vout as u32)
+}
+
+/// Of the close's output with this value, by the preimage of payment 0.
+pub fn peers_claim(world: &mut World, id: ChannelName, sat: u64) -> Transaction {
+    let target = Target { outpoint: output_of(world, id, sat), sat, preimage: Some(preimage(0)) };
+    rival::claim(world, &[target], 10_000, 1)
+}
+
+fn prune(world: &mut World, id: ChannelName) {
+    for _ in 0..8 {
+        world.leap(60);
+        world.mine(2);
+    }
+    assert!(world.machines.iter().all(|machine| machine.disk.image.channels[&id].pruned));
+}
+
+fn assert_paid(world: &mut World, id: ChannelName) {
+    assert!(is_told_paid(world, id));
+    let found = on_chain(world, id);
+    assert_eq!((told(world), found.failed_htlcs, found.preimages), (vec![], vec![], vec![preimage(0)]));
+}
+
+#[test]
+fn an_output_that_we_took_back_fails_whenever_its_preimage_was_saved() {
+    // Before the close, before the timeout, before that is final, and after.
+    for blocks in [0, 8, 12, 20] {
+        let mut world = World::new();
+        let [incoming, onward] = [world.open(), world.open()];
+        world.carry(incoming, &[world.htlc(Received, 0, SAT, 60)]).unwrap();
+        world.carry(onward, &[world.htlc(Offered, 0, SAT, 5)]).unwrap();
+        world.mine(blocks);
+        world.save_preimages(incoming, [0]);
+        world.mine(50 - blocks);
+        assert_eq!(told(&world).len(), 1, "{blocks}");
+        assert_failed(&mut world, onward);
+        let taken = world.chain.confirmed_spender(output_of(&world, incoming, SAT));
+        assert!(taken.is_some(), "the preimage still defends the incoming HTLC");
+        prune(&mut world, onward);
+        assert_failed(&mut world, onward);
+    }
+}
+
+#[test]
+fn a_claim_that_only_a_mempool_showed_stays_paid_though_our_timeout_wins() {
+    let mut world = rival::world();
+    let id = world.open();
+    world.carry(id, &[world.htlc(Offered, 0, SAT, 10)]).unwrap();
+    world.close(&[id], 1);
+    world.mine(2);
+    world.kill(0);
+    let claim = peers_claim(&mut world, id, SAT);
+    world.chain.broadcast(std::slice::from_ref(&claim)).unwrap();
+    world.wait(2000);
+    world.chain.broadcast(&[rival::withdrawal(&claim, 20_000)]).unwrap();
+    replicas().for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.wait(3000);
+    world.mine(20);
+    assert!(world.chain.confirmed_spender(output_of(&world, id, SAT)).is_some());
+    assert_paid(&mut world, id);
+    prune(&mut world, id);
+    assert_paid(&mut world, id);
+}
+
+#[test]
+fn one_parts_claim_does_not_pay_the_part_on_another_channel() {
+    let mut world = rival::world();
+    let [incoming, claimed, left] = [(); 3].map(|()| world.open());
+    world.carry(incoming, &[world.htlc(Received, 0, 2 * SAT, 400)]).unwrap();
+    for id in [claimed, left] {
+        world.carry(id, &[world.htlc(Offered, 0, SAT, 10)]).unwrap();
+    }
+    world.close(&[claimed, left], 1);
+    world.mine(2);
+    let claim = peers_claim(&mut world, claimed, SAT);
+    world.give_to_miner([claim]);
+    world.mine(20);
+    assert!(is_told_paid(&world, claimed) && preimages_read(&mut world, incoming) == [preimage(0)]);
+    assert_failed(&mut world, left);
+}
+
+/// The event stands for both twins, so it would have the node refund the one that the peer was paid for.
+#[test]
+fn twins_do_not_fail_if_the_commitment_has_paid_the_peer_for_one() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 400); 2]).unwrap();
+    let parts = [world.htlc(Offered, 0, SAT, 5); 2];
+    world.carry(onward, &parts).unwrap();
+    world.save_preimages(incoming, [0]);
+    let step = channel::Step { counterparty: None, ..world.step_carrying(onward, &parts[..1]) };
+    world.save(onward, step).unwrap();
+    world.mine(25);
+    assert!(world.chain.confirmed_spender(output_of(&world, onward, SAT)).is_some());
+    assert_paid(&mut world, onward);
+}
+
+#[test]
+fn our_own_claim_of_a_received_htlc_pays_no_offered_one_beside_it() {
+    let mut world = World::new();
+    let id = world.open();
+    world.carry(id, &[world.htlc(Offered, 0, SAT, 5), world.htlc(Received, 0, 2 * SAT, 100)]).unwrap();
+    world.mine(20);
+    let failed = told(&world);
+    world.save_preimages(id, [0]);
+    world.mine(10);
+    assert!(world.chain.confirmed_spender(output_of(&world, id, 2 * SAT)).is_some());
+    assert_eq!((failed.len(), on_chain(&mut world, id).failed_htlcs), (1, failed));
+    assert!(!is_told_paid(&world, id));
+    prune(&mut world, id);
+    assert!(!is_told_paid(&world, id));
+}
