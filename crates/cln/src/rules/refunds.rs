@@ -118,6 +118,17 @@ impl Guarded {
         self.offered_at_close().filter(is_its_forward).filter_map(debt).max()
     }
 
+    /// Returns whether any of these is for an HTLC that the channel had offered when it began to close.
+    pub fn pay_offers(&mut self, preimages: &[Preimage]) -> bool {
+        let is_offered = |one: &&Preimage| {
+            let hash = one.hash();
+            self.offered_at_close().any(|htlc| htlc.payment_hash == hash)
+        };
+        let paid = Vec::from_iter(preimages.iter().filter(is_offered).copied());
+        paid.iter().for_each(|preimage| self.outcomes.paid(*preimage));
+        !paid.is_empty()
+    }
+
     pub fn received(&self) -> impl Iterator<Item = &Htlc> {
         let htlcs = self.state.iter().flat_map(|state| state.live_htlcs());
         htlcs.filter(|htlc| htlc.direction == Direction::Received)

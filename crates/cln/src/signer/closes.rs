@@ -111,7 +111,12 @@ impl Node {
     pub async fn refresh(&'static self, channels: Vec<Arc<Channel>>) {
         let refresh = |channel: Arc<Channel>| async move {
             let Ok(record) = self.read(channel.id).await else { return };
+            let count_known = || channel.with(|rules| rules.outcomes.preimages().len());
+            let known = count_known();
             channel.with(|rules| rules.follow(&record));
+            if count_known() > known {
+                self.chores.notify_one();
+            }
             if channel.with(|rules| rules.has_pending_debt())
                 && let Ok(found) = self.insist(|writer| writer.on_chain(channel.id)).await
             {

@@ -23,7 +23,7 @@ impl Node {
         seen: Option<&Arc<Channel>>,
     ) -> usize {
         let mut saves = Vec::new();
-        for preimage in preimages {
+        for &preimage in &preimages {
             let mut ids = self.receivers(preimage.hash());
             if ids.is_empty() {
                 ids.extend(seen.map(|channel| channel.id));
@@ -37,7 +37,14 @@ impl Node {
             // As tasks, which outlive the daemon. A trimmed HTLC's is refused, and could claim nothing.
             saves.extend(ids.into_iter().map(|id| tokio::spawn(self.save_preimage(id, preimage))));
         }
-        join_all(saves).await.into_iter().flatten().flatten().count()
+        let saved = join_all(saves).await.into_iter().flatten().flatten().count();
+        // No event tells of the node's own preimages, and a refund may be waiting on a closing channel for one.
+        for channel in if saved > 0 { self.closing() } else { Vec::new() } {
+            if channel.with(|rules| rules.pay_offers(&preimages)) {
+                self.chores.notify_one();
+            }
+        }
+        saved
     }
 
     /// Fails if the cluster could not collect a payment's parts on guarded channels. If it has any, this waits for a majority.

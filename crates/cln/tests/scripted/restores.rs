@@ -102,8 +102,9 @@ pub fn a_close_to_claim_what_the_node_has_failed_is_paid_for(node: &mut Node) ->
 
 pub fn a_payment_that_was_paid_is_not_failed_after_pruning(node: &mut Node) -> Result<()> {
     let [down] = node.start_with()?;
-    node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
+    let id = node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
     node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
+    node.commit_unrevoked(down, |row| row.remove(id, Side::Counterparty))?;
     node.kill();
     node.order_close(down)?;
     mine_until_pruned(node, down)?;
