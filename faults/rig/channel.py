@@ -41,6 +41,7 @@ class Draft:
     step: pb.Step
     ours: Commitment | None = None
     theirs: Commitment | None = None
+    new_offers: Sequence[Htlc] = ()
 
 
 class Channel:
@@ -56,11 +57,13 @@ class Channel:
         their_delay: int = 144,
         we_fund: bool = False,
         limits: pb.ChannelLimits | None = None,
+        their_dust_limit: int | None = None,
         fund: Callable[[int, bytes], Outpoint] | None = None,
     ) -> None:
         """`fund` pays an amount to a script. Without it, the funding counts as confirmed long ago."""
         self.cluster, self.sat, self.we_fund = cluster, sat, we_fund
         self.our_delay, self.their_delay, self.limits = our_delay, their_delay, limits
+        self.their_dust_limit = their_dust_limit
         keys = resent(cluster.writer.new_channel)
         self.id, self.node, self.next_point = keys.channel, keys.basepoints, keys.points[0]
         self.secrets = {name: os.urandom(32) for name in (*BASEPOINTS, "commitments")}
@@ -164,7 +167,13 @@ class Channel:
         return Draft(ours.step, ours.ours, theirs.theirs)
 
     def save(self, draft: Draft) -> pb.Saved:
-        saved = self.cluster.writer.update(self.id, draft.step, follows=self.seq)
+        saved = self.cluster.writer.update(
+            self.id,
+            draft.step,
+            follows=self.seq,
+            new_offers=[htlc.listed() for htlc in draft.new_offers],
+            counterparty_dust_limit_sat=self.their_dust_limit if self.seq is None else None,
+        )
         self.seq = saved.seq
         if saved.HasField("revocation"):
             self.released[saved.revocation.number] = saved.revocation.secret

@@ -1,9 +1,9 @@
 # A payer's failed trimmed payments bound an honest peer's balance for good, and close its channel
 
-- State: open
+- State: fixed
 - Harm: stops
 - Found by: a tester of the clients
-- Test: `faults/tests/open/test_payers_dust_closes_channel.py`
+- Test: `faults/tests/test_payers_dust_closes_channel.py`
 
 **How it showed.** At 2 sat/vB, with GetSettings' limits, 50 payments of 4,999 sat failed. A later commitment that left the peer 50,000 sat was refused as `CAUSE_FEE_OVER_LIMIT`, which means a forced close. It takes a distant payer, and a peer with a dust limit of 5,000 sat.
 
@@ -22,4 +22,6 @@ So the tester's scene asks for two things that exclude each other. It requires t
 | Save the large HTLC, and refuse to forward it | It may be a payment to the node itself, which settles without asking. |
 | Refuse its preimage too | After a restart nothing says which HTLC was over the bound, and a forward's preimage must never be refused. |
 
-**Left to try.** Only the opening can prevent it, by a dust limit of at most 43 R. The manual now asks for that, and LDK always kept to it. The cluster is not told the limit, so enforcing it takes a new parameter.
+**Fix.** Only the opening can prevent it. [The node states the peer's dust limit](../statements.md), and one over 43 R is refused there. The test now expects that, and plays the scene at the highest limit that is allowed.
+
+**Not covered.** A channel that is open already, or whose node states nothing.

@@ -1,6 +1,6 @@
 # A forward passes every check if its twin failed in the commitment that took in another twin
 
-- State: open
+- State: fixed
 - Harm: wrong answer
 - Found by: a tester of the fixes
 - Test: `a_forward_is_judged_whose_twin_failed_in_the_commitment_that_took_in_another` in `crates/claims/tests/chain/forwards.rs`
@@ -9,9 +9,7 @@
 
 **Cause.** `EndedOffers` (crates/policy/src/ended_offers.rs) compares our commitment's old list with its new one, and those are equal here.
 
-**What a fix needs.** No code was tried. Once the peer has revoked, an offer in its commitment that our next one lacks has ended. But a revocation is a fact, which each replica may get before or after that step. So the step would have to say what the peer has acknowledged.
-
-**No rule on today's steps can work.** Ours lists one part, theirs lists two, and the peer also adds an HTLC of its own. Two legal histories then send the same revocation and the same steps:
+**No rule on the steps alone can work.** Ours lists one part, theirs lists two, and the peer also adds an HTLC of its own. Two legal histories then send the same revocation and the same steps:
 
 | the peer | our next commitment | their next | it must be |
 | --- | --- | --- | --- |
@@ -20,7 +18,6 @@
 
 The order in which the node saves the revocation and the step proves nothing, since it may gather both messages into one step. A refusal in the second history would stall the channel until it closes.
 
-**The bound.** The third part takes the place of an equal one, so no more is at stake than when the second was judged. `may_forward` judges it rightly.
+**Fix.** [The node states its new offers](../statements.md) beside the step, and the writer judges those together with the ones that it infers. Both connectors ask about each HTLC before they offer it, so they never had this bug.
 
-**A second reader** accepts this for today's steps, and so does a third. It does not show that no fix can work: an optional field in the step, such as the node's count of HTLCs offered so far, would tell the two histories apart for a node that sets it.
-The test's scene lacks the peer's own HTLC, so a rule that only notices two unchanged commitments would pass it and mend nothing.
+**Not covered.** A node that states nothing is judged as before. Its third part takes the place of an equal one, so no more is at stake than when the second was judged.

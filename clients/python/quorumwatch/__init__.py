@@ -51,12 +51,28 @@ class Writer:
         request = pb.GetKeysRequest(channel=channel, first_point=first_point, point_count=point_count)
         return self._stub.GetKeys(request, self._timeout)
 
-    def update(self, channel: int, step: pb.Step, follows: int | None = None) -> pb.Saved:
+    def update(
+        self,
+        channel: int,
+        step: pb.Step,
+        follows: int | None = None,
+        *,
+        new_offers: Iterable[pb.Htlc] = (),
+        counterparty_dust_limit_sat: int | None = None,
+    ) -> pb.Saved:
         """Saves a step, and returns what may now go to the peer. A step with `open` opens the channel.
 
         `follows` is the `seq` that the step was built on. Only with it can a step replace a commitment.
+        `new_offers` are the HTLCs that the node first offers with it. An opening gives the peer's dust limit.
         """
-        request = pb.UpdateRequest(channel=channel, step=step, follows=follows, ticket=self._tickets.newest)
+        request = pb.UpdateRequest(
+            channel=channel,
+            step=step,
+            follows=follows,
+            ticket=self._tickets.newest,
+            new_offers=new_offers,
+            counterparty_dust_limit_sat=counterparty_dust_limit_sat,
+        )
         deadline = time.monotonic() + self._timeout
         while True:
             try:

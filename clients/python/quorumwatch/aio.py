@@ -59,13 +59,27 @@ class Writer:
         request = pb.GetKeysRequest(channel=channel, first_point=first_point, point_count=point_count)
         return await _call(self._stub.GetKeys(request, timeout=self._timeout))
 
-    async def update(self, channel: int, step: pb.Step, follows: int | None = None) -> pb.Saved:
-        """Saves a step, and returns what may now go to the peer. Set `follows` as for the blocking writer.
+    async def update(
+        self,
+        channel: int,
+        step: pb.Step,
+        follows: int | None = None,
+        *,
+        new_offers: Iterable[pb.Htlc] = (),
+        counterparty_dust_limit_sat: int | None = None,
+    ) -> pb.Saved:
+        """Saves a step, and returns what may now go to the peer. Its arguments are as for the blocking writer.
 
         If an earlier call of the channel fails while this one waits, it is refused without being sent. Treat a
         cancelled call as `Unknown`.
         """
-        request = pb.UpdateRequest(channel=channel, step=step, follows=follows)
+        request = pb.UpdateRequest(
+            channel=channel,
+            step=step,
+            follows=follows,
+            new_offers=new_offers,
+            counterparty_dust_limit_sat=counterparty_dust_limit_sat,
+        )
         saved: pb.Saved = await self._queues.submit(request)
         return saved
 

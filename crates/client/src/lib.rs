@@ -38,7 +38,7 @@ mod thread;
 mod writer;
 
 pub use ::writer::Tidings;
-pub use ::writer::{Saved, Stage, StageWaits, Succession, Values, View};
+pub use ::writer::{Order, Saved, Stage, StageWaits, Statement, Succession, Values, View};
 pub use backup::{Backup, BackupError, BackupState, FILE_PREFIX as BACKUP_PREFIX, MAX_PEER_BYTES, Origin};
 pub use birth::BootstrapError;
 pub use channel::{ChannelId, ChannelName, Closing, Invalid, NodeId, Revocation, Step};

@@ -65,6 +65,7 @@ fn of_limit(limit: &OverLimit) -> Cause {
         OverLimit::Fee { .. } => Cause::FeeOverLimit,
         OverLimit::Slots { .. } => Cause::SlotsOverLimit,
         OverLimit::LimitsTooHigh { .. } => Cause::LimitsTooHigh,
+        OverLimit::DustLimitTooHigh { .. } => Cause::DustLimitTooHigh,
         OverLimit::PastHtlcs { .. } => Cause::TooManyPastHtlcs,
         OverLimit::UnfundedChannels { .. } => Cause::TooManyUnfundedChannels,
         OverLimit::Misfunded => Cause::Misfunded,

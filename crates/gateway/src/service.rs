@@ -7,7 +7,8 @@ use std::{
 
 use channel::{Invalid, MAX_HTLCS};
 use client::{
-    ChannelId, ChannelKeys, Closing, Connecting, Error, Fact, OnChain, Refusal, Step, Verdict, Writer,
+    ChannelId, ChannelKeys, Closing, Connecting, Error, Fact, OnChain, Order, Refusal, Statement, Step,
+    Verdict, Writer,
 };
 use futures_util::{
     FutureExt, StreamExt, TryStreamExt,
@@ -51,11 +52,13 @@ impl Service {
 
     pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
         let step: Step = field("step", request.step)?;
-        let (writer, id) = (self.writer()?, ChannelId(request.channel));
-        let save = || match request.follows {
-            Some(seq) => writer.update_after(id, seq, step),
-            None => writer.update_unordered(id, step),
+        let statement = Statement {
+            order: request.follows.map_or(Order::Unknown, Order::Follows),
+            new_offers: listed_htlcs("new_offers", request.new_offers)?,
+            counterparty_dust_limit_sat: request.counterparty_dust_limit_sat,
         };
+        let (writer, id) = (self.writer()?, ChannelId(request.channel));
+        let save = || writer.update_with(id, step, statement);
         let saved = self.turns.update(id, || Ok(self.tickets.admit(id, request.ticket, save)?)).await?;
         call.note_saved();
         Ok(replies::saved(&saved, self.tickets.newest()))
@@ -110,11 +113,11 @@ fn read_out<T: prost::Message>(call: &Call, answer: T) -> Answer<T> {
     Ok(answer.into())
 }
 
-fn asked_htlcs(htlcs: Vec<pb::Htlc>) -> Result<Vec<channel::Htlc>, tonic::Status> {
+fn listed_htlcs(name: &'static str, htlcs: Vec<pb::Htlc>) -> Result<Vec<channel::Htlc>, tonic::Status> {
     if htlcs.len() > MAX_HTLCS {
         return Err(refused(Refusal::BadRequest(format!("a call may have up to {MAX_HTLCS} HTLCs"))));
     }
-    Ok(field("htlcs", htlcs)?)
+    Ok(field(name, htlcs)?)
 }
 
 #[tonic::async_trait]
@@ -172,13 +175,13 @@ impl pb::gateway_server::Gateway for Service {
     }
 
     async fn may_forward(&self, request: Request<pb::MayForwardRequest>) -> Answer<pb::MayForwardResponse> {
-        let (htlcs, writer) = (asked_htlcs(request.into_inner().htlcs)?, self.writer()?);
+        let (htlcs, writer) = (listed_htlcs("htlcs", request.into_inner().htlcs)?, self.writer()?);
         self.turns.forwards.pass(|| writer.may_forward(htlcs)).await?;
         Ok(pb::MayForwardResponse {}.into())
     }
 
     async fn may_settle(&self, request: Request<pb::MaySettleRequest>) -> Answer<pb::MaySettleResponse> {
-        let (htlcs, writer) = (asked_htlcs(request.into_inner().htlcs)?, self.writer()?);
+        let (htlcs, writer) = (listed_htlcs("htlcs", request.into_inner().htlcs)?, self.writer()?);
         self.turns.forwards.pass(|| writer.may_settle(htlcs)).await?;
         Ok(pb::MaySettleResponse {}.into())
     }

@@ -31,7 +31,7 @@ use crate::{bursts::Link, ledger::Ledger};
 
 /// Any channel may pay this, so it is the cap until the guard has seen them all.
 const LEAST_CAP_PER_KW: u32 = ChannelLimits::USUAL.feerate_sat_vb * 250;
-const LDKS_MOST_DUST_LIMIT_SAT: u64 = 546;
+pub(crate) const LDKS_MOST_DUST_LIMIT_SAT: u64 = 546;
 
 /// The `ChannelManager`'s fee estimator, from [`Guard::fee_estimator`](crate::Guard::fee_estimator).
 pub struct CappedFees<F> {

@@ -131,8 +131,13 @@ async fn decide(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
 
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let began = Instant::now();
-    let update =
-        || desk.cluster.insist_unless_lost(channel.id, |writer| writer.update(channel.id, step.clone()));
+    let counterparty_dust_limit_sat = Some(crate::fees::LDKS_MOST_DUST_LIMIT_SAT);
+    let statement = || client::Statement { counterparty_dust_limit_sat, ..Default::default() };
+    let update = || {
+        desk.cluster.insist_unless_lost(channel.id, |writer| {
+            writer.update_with(channel.id, step.clone(), statement())
+        })
+    };
     let saved = match desk.barrier.after_earlier_facts(update).await {
         // LDK or the peer has forgotten the shutdown. Only a force close ends the new step's payments.
         Err(error @ Error::Closing) if channel.ledger.lock().stage == Stage::Cooperating => {

@@ -64,6 +64,10 @@ pub enum OverLimit {
     Slots { most: u16 },
     #[error("the channel's limits allow a fee of {fee_sat} sat, and the cluster's only {limit_sat} sat")]
     LimitsTooHigh { fee_sat: u64, limit_sat: u64 },
+    #[error(
+        "the counterparty's dust limit of {sat} sat would let a payer close the channel: its limits allow {most_sat}"
+    )]
+    DustLimitTooHigh { sat: u64, most_sat: u64 },
 }
 
 /// Why the holder may not offer an HTLC now, or settle a payment. It fails the incoming one back, and nothing closes.
@@ -87,6 +91,14 @@ pub enum Undefended {
         "it has expired at the cluster's height, or is about to, so the node's view of the chain is behind"
     )]
     Expired,
+}
+
+/// A trimmed HTLC must cost no more than its output would at the channel's highest rate, so that the slots bound the dust.
+pub fn admit_dust_limit(params: &ChannelParams, sat: u64) -> Result<(), OverLimit> {
+    let most_sat = params.limits.map(|limits| 43 * u64::from(limits.feerate_sat_vb));
+    most_sat
+        .filter(|most_sat| sat > *most_sat)
+        .map_or(Ok(()), |most_sat| Err(OverLimit::DustLimitTooHigh { sat, most_sat }))
 }
 
 impl Default for Limits {

@@ -10,7 +10,7 @@ mod parts;
 mod prices;
 mod rations;
 
-pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended};
+pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended, admit_dust_limit};
 pub use ended_offers::EndedOffers;
 pub use fee_room::{FeeRoom, for_a_spike};
 pub use ledger::Ledger;

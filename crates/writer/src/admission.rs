@@ -13,6 +13,7 @@ use quorum::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
+    Order, Statement,
     call::Call,
     forwards::{Forwards, Verdict},
     link::Link,
@@ -42,8 +43,7 @@ struct Account {
 /// How far one step has come.
 #[derive(Default)]
 pub(super) struct Case {
-    /// It may have been held up on its way, and must not undo a step that has overtaken it.
-    may_be_late: bool,
+    statement: Statement,
     since: Option<Time>,
     /// Those of its new HTLCs that pay an incoming one onward, once the replicas have been asked.
     forwards: Option<Vec<Htlc>>,
@@ -54,8 +54,19 @@ pub(super) struct Case {
 }
 
 impl Case {
-    pub fn new(may_be_late: bool) -> Self {
-        Self { may_be_late, ..Self::default() }
+    pub fn new(statement: Statement) -> Self {
+        Self { statement, ..Self::default() }
+    }
+
+    /// The step's new offers: those that the commitments show, and those that the node states.
+    fn offers(&self, ledger: &Ledger, step: &Step) -> Vec<Htlc> {
+        let (mut offers, stated) = (ledger.offered_by(step), &self.statement.new_offers);
+        if let Some(theirs) = step.commitment(Side::Counterparty).filter(|_| !stated.is_empty()) {
+            let listed = channel::added(&channel::added(&theirs.htlcs, stated), stated);
+            let unseen = channel::added(&offers, &listed);
+            offers.extend(unseen.into_iter().filter(|htlc| htlc.direction == Direction::Offered));
+        }
+        offers
     }
 }
 
@@ -100,19 +111,25 @@ impl Admission {
         if case.is_admitted {
             return Next::Send;
         }
-        let judged =
-            if update.seq == 0 { self.judge_opening(&update.step) } else { self.judge(now, update, case) };
+        let judged = if update.seq == 0 {
+            self.judge_opening(&update.step, &case.statement)
+        } else {
+            self.judge(now, update, case)
+        };
         let next = judged.unwrap_or_else(Next::Refuse);
         case.is_admitted = matches!(next, Next::Send);
         next
     }
 
     /// Here and below, a step that is not valid goes out, and the replicas say what is wrong with it.
-    fn judge_opening(&self, step: &Step) -> Result<Next, Refusal> {
+    fn judge_opening(&self, step: &Step, statement: &Statement) -> Result<Next, Refusal> {
         let ledger = Ledger::opened_by(step).filter(|ledger| ledger.can_judge(step));
         if let Some((ledger, params)) = ledger.zip(step.open.as_ref()) {
             let (limits, unfunded) = (self.limits(), self.third_lowest(|one| one.unfunded_channels));
             limits.admit_opening(params, unfunded.unwrap_or(0), self.forwards.node)?;
+            statement
+                .counterparty_dust_limit_sat
+                .map_or(Ok(()), |sat| policy::admit_dust_limit(params, sat))?;
             ledger.admit(step, &limits, self.forwards.node)?;
         }
         Ok(Next::Send)
@@ -127,7 +144,7 @@ impl Admission {
             return Ok(Next::Send);
         };
         let ledger = &account.ledger;
-        if case.may_be_late && ledger.is_replaced_by(step) {
+        if case.statement.order == Order::Unknown && ledger.is_replaced_by(step) {
             return Err(Invalid::OutOfOrder.into());
         }
         if is_misfunded {
@@ -136,10 +153,10 @@ impl Admission {
         let onward = step.counterparty.as_ref().map(|theirs| &theirs.commitment);
         let mut offered = Vec::new();
         if self.forwards.node == Node::TakesBack {
-            offered = ledger.offered_by(step);
+            offered = case.offers(ledger, step);
         } else if !ledger.has_slots() && onward.is_some_and(|it| self.forwards.risks_an_htlc_of(now, it)) {
             // `may_forward` cannot see this coming. The refusal closes the channel, while that is still worth its fee.
-            let offered = ledger.offered_by(step);
+            let offered = case.offers(ledger, step);
             match &case.forwards {
                 None if !offered.is_empty() => return Ok(Next::Ask(which_are_forwards(&offered))),
                 Some(forwards) if !forwards.is_empty() => {
@@ -175,7 +192,7 @@ impl Admission {
         else {
             return;
         };
-        let offered = ledger.offered_by(step);
+        let offered = case.offers(ledger, step);
         let is_incoming = |place: usize| {
             call.poll.answers().any(|(_, answer)| {
                 matches!(answer, Answer::Insight(Insight::Incoming(found)) if found.get(place) == Some(&true))

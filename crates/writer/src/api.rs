@@ -17,6 +17,35 @@ use crate::View;
 /// Ties a result to its operation. Every ticket gets exactly one result.
 pub type Ticket = u64;
 
+/// What only the node knows of a step. The writer alone reads it, so it is no part of the step, and is not stored.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statement {
+    pub order: Order,
+    /// The HTLCs that the node first offers with this step. Commitments give an HTLC no id, so without this one can
+    /// pass for the twin whose place it takes. Trimmed ones may be listed or not.
+    pub new_offers: Vec<Htlc>,
+    /// For an opening: the counterparty's `dust_limit_satoshis`, or the most that the node accepts for it.
+    pub counterparty_dust_limit_sat: Option<u64>,
+}
+
+/// What is known of where a step belongs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Order {
+    /// After the steps that were handed in before it.
+    #[default]
+    AsCalled,
+    /// After the update with this `seq`. It is refused if the channel has moved on.
+    Follows(u64),
+    /// Nothing: a later step may have overtaken it. It is refused if it would replace a commitment.
+    Unknown,
+}
+
+impl From<Order> for Statement {
+    fn from(order: Order) -> Self {
+        Self { order, ..Self::default() }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Operation {
     /// Ends when a majority answers and, for a node, has heard its epoch announced.
@@ -40,17 +69,11 @@ pub enum Operation {
         channel: ChannelName,
         step: Step,
     },
-    /// The same, but refused if the channel has moved on from update `follows`.
-    UpdateAfter {
-        channel: ChannelName,
-        follows: u64,
-        step: Step,
-    },
-    /// The same for a step that may have been overtaken on its way, and that does not say what it follows. It is
-    /// refused if it would replace a commitment.
-    UpdateUnordered {
+    /// The same, with what the node knows beside the step.
+    UpdateWith {
         channel: ChannelName,
         step: Step,
+        statement: Statement,
     },
     /// Succeeds if the cluster could defend these offered HTLCs on chain, and books what that would cost.
     MayForward(Vec<Htlc>),
@@ -142,15 +165,15 @@ pub enum Operation {
 impl Operation {
     /// Whether it is an update that takes only microseconds to encode and send.
     pub fn is_ordinary_update(&self) -> bool {
-        matches!(self, Self::Update { step, .. } | Self::UpdateAfter { step, .. } | Self::UpdateUnordered { step, .. } if super::window::Place::of(step).is_ordinary())
+        matches!(self, Self::Update { step, .. } | Self::UpdateWith { step, .. } if super::window::Place::of(step).is_ordinary())
     }
 
     /// The channel that it opens.
     pub fn opening(&self) -> Option<(ChannelName, Arc<channel::ChannelParams>)> {
         match self {
-            Self::Update { step, .. }
-            | Self::UpdateAfter { step, .. }
-            | Self::UpdateUnordered { step, .. } => self.channel().zip(step.open.clone()),
+            Self::Update { step, .. } | Self::UpdateWith { step, .. } => {
+                self.channel().zip(step.open.clone())
+            }
             _ => None,
         }
     }
@@ -160,8 +183,7 @@ impl Operation {
             Self::Keys { channel, .. }
             | Self::SignAnnouncement { channel, .. }
             | Self::Update { channel, .. }
-            | Self::UpdateAfter { channel, .. }
-            | Self::UpdateUnordered { channel, .. }
+            | Self::UpdateWith { channel, .. }
             | Self::Scatter { channel, .. }
             | Self::Facts { channel, .. }
             | Self::CheckSecret { channel, .. }

@@ -17,7 +17,7 @@ use signer::{Receipt, Release};
 
 use self::deciding::{Reader, Readers};
 use super::{
-    Error, GIVE_UP, Saved, Ticket,
+    Error, GIVE_UP, Order, Saved, Statement, Ticket,
     admission::{Admission, Case, Clearance, Next},
     call::{Call, Ending},
     duties::DutyTimes,
@@ -41,17 +41,6 @@ const FIND_UNSETTLED_EVERY: Duration = Duration::from_millis(250);
 
 /// How often a forward that waits for the replicas' next measure is looked at again.
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
-
-/// What is known of where a step belongs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Order {
-    /// After the steps that were handed in before it.
-    AsCalled,
-    /// After this update.
-    Follows(u64),
-    /// Nothing: a later step may have overtaken it.
-    Unknown,
-}
 
 struct Queued {
     ticket: Ticket,
@@ -147,7 +136,7 @@ impl Lanes {
         link: &mut Link,
         ticket: Ticket,
         channel: ChannelName,
-        order: Order,
+        statement: Statement,
         step: Step,
     ) -> Result<(), Error> {
         // A lane outlives a caller that has given up, and so its part of the quota. One that is stuck must not
@@ -162,11 +151,11 @@ impl Lanes {
         self.lanes.entry(channel).or_default().queue.push_back(Queued {
             ticket,
             step,
-            follows: if let Order::Follows(seq) = order { Some(seq) } else { None },
+            follows: if let Order::Follows(seq) = statement.order { Some(seq) } else { None },
             since: link.now,
             sent: false,
             awaits_decision: false,
-            case: Case::new(order == Order::Unknown),
+            case: Case::new(statement),
         });
         self.drive(link, channel);
         Ok(())

@@ -1152,6 +1152,15 @@ fn a_forward_is_judged_whose_twin_failed_in_the_commitment_that_took_in_another(
     };
     offer_another(&mut world).unwrap();
     world.close(&[incoming], 6);
-    let third = cause(offer_another(&mut world));
-    open_bug::expect_failure!("third-twin-is-not-judged", [third], right: [Some(Undefended::IncomingClosed)], today: [None]);
+    let step = channel::Step {
+        holder: world.step_carrying(onward, &parts[..1]).holder,
+        ..world.step_carrying(onward, &parts)
+    };
+    let mut save_stating = |new_offers: &[Htlc]| {
+        let statement = writer::Statement { new_offers: new_offers.to_vec(), ..Default::default() };
+        cause(world.run(Operation::UpdateWith { channel: onward, step: step.clone(), statement }))
+    };
+    assert_eq!(save_stating(&parts[..1]), Some(Undefended::IncomingClosed));
+    // The same step, from a node whose peer has failed nothing. Its only new offer is trimmed.
+    assert_eq!(save_stating(&[Htlc { amount_msat: 1, ..parts[0] }]), None);
 }

@@ -125,6 +125,21 @@ impl Bench {
 }
 
 #[test]
+fn a_channel_is_not_opened_with_a_dust_limit_that_its_slots_do_not_bound() {
+    let mut bench = Bench::new();
+    let (channel, limits) = (channel::ChannelName::of_first_node(0xd), channel::ChannelLimits::USUAL);
+    let peer =
+        counterparty::Peer::named(1, channel, bench.signer().basepoints(channel), false).limited_to(limits);
+    let step = peer.state().step(bench.signer().commitment_point(channel, 0));
+    let mut open_stating = |sat| {
+        let statement = writer::Statement { counterparty_dust_limit_sat: Some(sat), ..Default::default() };
+        bench.run(0, Operation::UpdateWith { channel, step: step.clone(), statement }).err()
+    };
+    let too_high = OverLimit::DustLimitTooHigh { sat: 1_076, most_sat: 1_075 };
+    assert_eq!([1_076, 1_075].map(&mut open_stating), [Some(Refusal::from(too_high).into()), None]);
+}
+
+#[test]
 fn a_peers_own_fee_is_saved_and_then_bounds_what_it_may_pay_us_for_good() {
     let mut bench = bench();
     let first = bench.peers[&THEIRS].state().commitment();

@@ -165,9 +165,14 @@ fn a_restart_takes_over_only_from_its_own_earlier_life() {
 #[test]
 fn a_step_that_names_its_place_is_saved_there_or_nowhere() {
     let mut bench = Bench::new();
-    let save = |bench: &mut Bench, writer, follows, step: &channel::Step| match bench
-        .run(writer, Operation::UpdateAfter { channel: A, follows, step: step.clone() })?
-    {
+    let save = |bench: &mut Bench, writer, follows, step: &channel::Step| match bench.run(
+        writer,
+        Operation::UpdateWith {
+            channel: A,
+            statement: writer::Order::Follows(follows).into(),
+            step: step.clone(),
+        },
+    )? {
         Reply::Saved(saved) => Ok::<_, Error>(saved.seq),
         other => panic!("{other:?}"),
     };

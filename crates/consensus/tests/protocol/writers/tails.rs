@@ -47,7 +47,14 @@ pub(super) fn read(bench: &mut Bench, writer: usize) -> Arc<ChannelState> {
 }
 
 fn save_after(bench: &mut Bench, writer: usize, follows: u64, step: &Step) -> Result<Saved, Error> {
-    match bench.run(writer, Operation::UpdateAfter { channel: A, follows, step: step.clone() })? {
+    match bench.run(
+        writer,
+        Operation::UpdateWith {
+            channel: A,
+            statement: writer::Order::Follows(follows).into(),
+            step: step.clone(),
+        },
+    )? {
         Reply::Saved(saved) => Ok(saved),
         other => panic!("{other:?}"),
     }
@@ -257,8 +264,16 @@ fn a_step_that_may_be_late_replaces_no_commitment_under_any_writer() {
     let halves = [Step { holder: None, ..late.clone() }, Step { counterparty: None, ..late.clone() }];
     for is_cold in [false, true] {
         let writer = if is_cold { restart(&mut bench) } else { 0 };
-        let mut send =
-            |step: &Step| bench.run(writer, Operation::UpdateUnordered { channel: A, step: step.clone() });
+        let mut send = |step: &Step| {
+            bench.run(
+                writer,
+                Operation::UpdateWith {
+                    channel: A,
+                    statement: writer::Order::Unknown.into(),
+                    step: step.clone(),
+                },
+            )
+        };
         halves.iter().chain([&late]).for_each(|step| assert_eq!(send(step).unwrap_err(), OUT_OF_ORDER));
         assert!(matches!(send(&anew), Ok(Reply::Saved(Saved { seq: 1, .. }))));
     }
