@@ -53,7 +53,7 @@ impl Route {
             Self::Gateway(client, newest) => {
                 let ticket = newest.load(Relaxed);
                 let request =
-                    pb::UpdateRequest { channel: id.0, step: step.to_proto(), follows: None, ticket };
+                    pb::UpdateRequest { channel: id.0, step: step.to_proto(), ticket, ..Default::default() };
                 newest.fetch_max(client.clone().save(request).await.unwrap().ticket, Relaxed);
             }
         }

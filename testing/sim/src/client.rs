@@ -117,6 +117,7 @@ impl World {
         self.record.hit("result", name_of(&result));
         client.fenced |= matches!(result, Err(Error::Fenced));
         self.oracle.answered(&asked, &result);
+        self.judge_offers(&asked.operation, &result);
         self.react(number, asked.operation, result);
     }
 }

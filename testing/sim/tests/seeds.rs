@@ -129,6 +129,19 @@ fn the_first_payers_take_and_close_nothing_and_try_every_trick() {
 }
 
 #[test]
+fn no_forward_is_signed_once_it_is_stale() {
+    let mut met = Coverage::new();
+    for seed in 0..60 {
+        let outcome = quorumwatch_sim::outlast_payer(seed, false);
+        assert_eq!(outcome.violation, None, "stale offers {seed}");
+        met.extend(outcome.coverage);
+    }
+    for wanted in ["an offer is signed by an old height", "an offer is withheld by an old height"] {
+        assert!(met.contains_key(&("path", wanted)), "no seed met {wanted:?}");
+    }
+}
+
+#[test]
 fn no_retry_and_no_late_copy_changes_an_answer() {
     let mut met = Coverage::new();
     for seed in 0..80 {

@@ -152,6 +152,7 @@ fn a_batch_answers_each_item_alone_and_one_past_its_limits_is_refused_whole() {
             step: step.to_proto(),
             follows: None,
             ticket,
+            ..Default::default()
         };
         let run = async |updates, facts| {
             let batch = pb::BatchRequest { updates, facts, group_results: false };

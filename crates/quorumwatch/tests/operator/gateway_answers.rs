@@ -35,8 +35,12 @@ fn a_request_that_was_overtaken_replaces_no_commitment() {
         let mut peer =
             Peer::new(1, ChannelId(keys.channel), Proto::from_proto(keys.basepoints).unwrap(), true);
         let update = async |over: &Channel, step: &Step, follows| {
-            let request =
-                pb::UpdateRequest { channel: keys.channel, step: step.to_proto(), follows, ticket: 0 };
+            let request = pb::UpdateRequest {
+                channel: keys.channel,
+                step: step.to_proto(),
+                follows,
+                ..Default::default()
+            };
             GatewayClient::new(over.clone()).save(request).await.map(|_| ()).map_err(|status| status.code())
         };
         let read = async |over: &Channel| {
