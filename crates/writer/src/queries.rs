@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
-use channel::{ChannelName, Htlc, Invalid, Revocation, Step};
+use channel::{ChannelName, Invalid, Revocation, Step};
 use quorum::{Answer, Epoch, FactSet, MAX_FACTS, Proof, Refusal, Request, Time, Vector};
 use rustc_hash::FxHashMap;
 
 use super::{
     Error, Reply, Saved, Ticket,
+    admission::stale_offers,
     call::{Call, Ending},
     findings,
     link::Link,
@@ -35,25 +36,23 @@ struct Query {
     horizon: Horizon,
     /// For a set of facts: they have gone out one by one too, so some may be kept whatever the answers say.
     is_split: bool,
-    /// For a recall: the step's offers that are so old that it gets no signatures unless our frozen commitment has them.
-    stale_offers: Vec<Htlc>,
-    /// For the look that settles this: the answer that waits for it.
-    recalled: Option<Box<Saved>>,
+    /// For the look that follows a recall whose offers may be stale: the step, and the answer that waits.
+    recalled: Option<Box<(Step, Saved)>>,
 }
 
 impl Query {
     fn new(ticket: Ticket, channel: ChannelName, call: Call) -> Self {
-        let (is_split, stale_offers, recalled) = Default::default();
-        Self { ticket, channel, call, horizon: Horizon::None, is_split, stale_offers, recalled }
+        Self { ticket, channel, call, horizon: Horizon::None, is_split: false, recalled: None }
     }
 
-    fn conclude(self, result: Result<Reply, Error>) -> Result<Reply, Error> {
-        let Some(saved) = self.recalled else { return result };
+    fn conclude(self, link: &Link, result: Result<Reply, Error>) -> Result<Reply, Error> {
+        let Some((step, saved)) = self.recalled.map(|recalled| *recalled) else { return result };
         let Ok(Reply::Channel(view)) = result else { return Err(Error::Unknown) };
         let ours = view.frozen().and_then(|(state, _)| state.holder.as_ref());
-        let are_answered =
-            ours.is_some_and(|ours| channel::added(&ours.commitment.htlcs, &self.stale_offers).is_empty());
-        if are_answered { Ok(Reply::Saved(*saved)) } else { Err(Error::Unknown) }
+        let are_answered = ours.is_some_and(|ours| {
+            channel::added(&ours.commitment.htlcs, &stale_offers(link, &step)).is_empty()
+        });
+        if are_answered { Ok(Reply::Saved(saved)) } else { Err(Error::Unknown) }
     }
 }
 
@@ -99,18 +98,10 @@ impl Queries {
     }
 
     /// One replica could answer, but only a majority knows whether this is still the writer.
-    pub fn recall(
-        &mut self,
-        link: &mut Link,
-        ticket: Ticket,
-        channel: ChannelName,
-        step: Step,
-        since: Time,
-        stale_offers: Vec<Htlc>,
-    ) {
+    pub fn recall(&mut self, link: &mut Link, ticket: Ticket, channel: ChannelName, step: Step, since: Time) {
         let call = Call::new(link, Request::Recall { channel, step: step.into() }).since(since);
         match self.admit(link, channel, &call.request) {
-            Ok(()) => self.start(link, Query { stale_offers, ..Query::new(ticket, channel, call) }),
+            Ok(()) => self.start(link, Query::new(ticket, channel, call)),
             Err(_) => link.finish(ticket, Err(Error::Unknown)),
         }
     }
@@ -215,8 +206,7 @@ impl Queries {
 
     fn advance(&mut self, link: &mut Link, id: u64) {
         let Entry::Occupied(mut entry) = self.queries.entry(id) else { return };
-        let Query { ticket, channel, ref mut call, horizon, ref mut is_split, ref stale_offers, .. } =
-            **entry.get_mut();
+        let Query { ticket, channel, ref mut call, horizon, ref mut is_split, .. } = **entry.get_mut();
         let ending = call.ending(link).filter(|_| !findings::lacks_a_reader(call, link));
         match (&ending, &call.request) {
             (Some(Ending::Agreed), Request::Look { .. }) => self.last_read = link.now,
@@ -245,11 +235,12 @@ impl Queries {
                 Ok(Reply::List(listing::merge(call, *limit)))
             }
             (Some(Ending::Agreed), Request::OnChain(_)) => Ok(Reply::OnChain(findings::merge(call))),
-            (Some(Ending::Agreed), Request::Recall { .. }) => match recalled(call) {
-                Some(saved) if !stale_offers.is_empty() => {
+            (Some(Ending::Agreed), Request::Recall { step, .. }) => match recalled(call) {
+                Some(saved) if !stale_offers(link, step).is_empty() => {
+                    let step = Step::clone(step);
                     let call = Call::new(link, views::look(channel)).since(link.now - call.age(link));
                     link.tracker.end(id);
-                    let (horizon, recalled) = (Horizon::Frozen, Some(saved.into()));
+                    let (horizon, recalled) = (Horizon::Frozen, Some((step, saved).into()));
                     let query = Query { call, horizon, recalled, ..*entry.remove() };
                     return self.start(link, query);
                 }
@@ -308,7 +299,7 @@ impl Queries {
                 return link.tracker.wake_at(id, Owner::Query, call.next_due(link).min(call.give_up_at()));
             }
         };
-        let result = entry.remove().conclude(result);
+        let result = entry.remove().conclude(link, result);
         link.tracker.end(id);
         self.quota.give_back(channel);
         self.reads.leave(id);

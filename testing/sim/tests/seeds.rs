@@ -131,7 +131,7 @@ fn the_first_payers_take_and_close_nothing_and_try_every_trick() {
 #[test]
 fn no_forward_is_signed_once_it_is_stale() {
     let mut met = Coverage::new();
-    for seed in 0..60 {
+    for seed in 0..100 {
         let outcome = quorumwatch_sim::outlast_payer(seed, false);
         assert_eq!(outcome.violation, None, "stale offers {seed}");
         met.extend(outcome.coverage);

@@ -105,8 +105,9 @@ pub fn a_payment_that_was_paid_is_not_failed_after_pruning(node: &mut Node) -> R
     let id = node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
     node.channeld(down).peer.tell(message(130, &[&[0; 40], &PREIMAGE.0]))?;
     node.commit_unrevoked(down, |row| row.remove(id, Side::Counterparty))?;
+    // It has paid the peer, while ours still lists the HTLC.
+    node.publish_peers_commitment(down)?;
     node.kill();
-    node.order_close(down)?;
     mine_until_pruned(node, down)?;
     node.start()?;
     let mut onchaind = node.onchaind(down)?;
