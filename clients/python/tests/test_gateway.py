@@ -221,5 +221,4 @@ def test_the_hosts_web_proxy_is_not_used(cluster: Cluster, monkeypatch: pytest.M
         for name in ("no_proxy", "no_grpc_proxy"):
             monkeypatch.delenv(name, raising=False)
         with quorumwatch.connect(cluster.gateway_address, cluster.folder / "node") as channel:
-            grpc.channel_ready_future(channel).result(PATIENCE)
-            assert channel.unary_unary("/grpc.health.v1.Health/Check")(b"")
+            wait_for_health(channel, health_pb2.HealthCheckResponse.SERVING)
