@@ -32,7 +32,7 @@ pub struct Bucket {
     pub objects: Objects,
     /// Oldest first.
     past: Vec<Objects>,
-    /// The last for each object.
+    /// The first for each object.
     refused: BTreeMap<String, MarkRequest>,
     pub ailment: Option<(Ailment, Time)>,
 }
@@ -61,7 +61,7 @@ impl Bucket {
         let (lands_after, fails_after) = match self.ailment.filter(|(_, until)| now < *until) {
             Some((Ailment::Down, _)) => (None, Some(dice.up_to(TIMEOUT))),
             Some((Ailment::RefusesPuts, _)) if is_put => {
-                self.refused.insert(request.name.clone(), request.clone());
+                self.refused.entry(request.name.clone()).or_insert_with(|| request.clone());
                 (None, Some(soon))
             }
             Some((Ailment::Mute, _)) if is_put => (Some(soon), Some(TIMEOUT)),

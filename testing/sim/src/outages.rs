@@ -111,6 +111,7 @@ impl World {
         (plan.jobs_lost_percent, plan.clocks_drift, plan.aimed_faults) = (0, false, 0);
         (plan.faults, plan.values, plan.past_fault_model) = (Mix(Vec::new()), None, false);
         (plan.open_channels, plan.most_htlcs, plan.exclusion_delay) = (1, 0, exclusion_delay);
+        plan.mark_period = Some(quorum::MARK_EVERY);
         // With no storm, no disk is copied for later and no message is held back.
         (plan.storm, self.chain) = (Duration::ZERO, None);
         self.start_all();

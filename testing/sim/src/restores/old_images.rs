@@ -1,4 +1,4 @@
-//! Three to five machines go back to whole images from outside the window, while the bucket meets any fault.
+//! Three to five machines go back to whole images from outside the window, or lose their disks, while the bucket meets any fault.
 //! They must never serve, and the real disks must resume in any order.
 //!
 //! The window is judged by the clock and by what was done to the bucket, and never by a replica's tokens.
@@ -52,12 +52,16 @@ impl Restores {
     fn await_marks(&mut self) {
         self.cluster.bucket.ailment = None;
         self.wait(LATEST_PUT + 2 * self.period());
+        self.cluster.bucket.land_refused_puts();
     }
 
     /// At any point of a mark, and perhaps again while the marks are claimed.
     fn survive_a_blackout(&mut self) {
         self.record.path(true, "a plain blackout");
         self.begin_steps(0..CHANNELS, 2);
+        if self.dice().percent(20) {
+            self.cut_as_late_puts_land();
+        }
         for longest in [self.period(), ms(150), ms(150)].into_iter().take(1 + self.dice().below(3)) {
             let time = self.dice().up_to(longest);
             self.cluster.step_by(time.min(ms(20)));
@@ -72,6 +76,16 @@ impl Restores {
         }
         self.wait_for("a plain blackout needs no operator", |run| run.is_trusted());
         self.trade(0..CHANNELS, 3);
+    }
+
+    fn cut_as_late_puts_land(&mut self) {
+        self.await_marks();
+        self.cluster.bucket.ailment = Some((Ailment::RefusesPuts, Time::MAX));
+        self.wait(3 * self.period());
+        self.cluster.black_out();
+        self.cluster.bucket.land_refused_puts();
+        self.cluster.bucket.ailment = None;
+        replicas().for_each(|index| self.cluster.start(index));
     }
 
     /// Even from the window, images that never meet all five take nothing from the real disks.
@@ -178,6 +192,11 @@ impl Restores {
         images
             .iter()
             .for_each(|(index, image)| self.cluster.machines[usize::from(*index)].restore_image(image));
+        for index in imaged.iter() {
+            if self.dice().percent(20) {
+                self.cluster.machines[usize::from(index)].wipe();
+            }
+        }
         replicas().for_each(|index| self.cluster.start(index));
         self.nodes.iter().for_each(|node| self.cluster.start_node(*node));
         for _ in 0..4 + self.dice().below(8) {
