@@ -95,6 +95,17 @@ impl Oracle {
                 let is_same = truth.puts[*place].bytes == value.bytes;
                 require!(self.record, is_same, "one put for each stamp", "{value:?}");
                 self.record.path(value.stamp.epoch < epoch, "a value is written back");
+                // An equal retry keeps its stamp, which stands for it only while no later put has been sent.
+                let is_newest = truth.sent(value.id).all(|(stamp, other)| {
+                    stamp <= value.stamp || truth.puts[other].client != truth.puts[*place].client
+                });
+                let is_retry = |retry: &usize| {
+                    let (first, again) = (&truth.puts[*place], &truth.puts[*retry]);
+                    retry > place && (first.client, first.id) == (again.client, again.id) && is_newest
+                };
+                if let Some(retry) = truth.place_of(&value.bytes).filter(is_retry) {
+                    self.values.stamped.insert((value.id, value.stamp), retry);
+                }
                 continue;
             }
             let place = truth.place_of(&value.bytes).filter(|place| truth.puts[*place].id == value.id);
