@@ -82,7 +82,11 @@ class Bucket:
         self.link = Link(cleanup, server.address)
         self.url = f"http://{self.link.address}/{self.name}/quorumwatch"
         until(lambda: server.call("PUT", f"/{self.name}")[0] in (200, 409), "the bucket")
-        until(lambda: server.call("PUT", f"/{self.name}/ready", b"1")[0] == 200, "the bucket's first object")
+        # A new server takes its first put at once, and holds the second until it has elected its master.
+        for _ in range(3):
+            until(
+                lambda: server.call("PUT", f"/{self.name}/warm/up", b"1")[0] == 200, "the bucket's first puts"
+            )
 
     def _must(self, method: str, key: str, body: bytes = b"") -> bytes:
         status, reply = self.server.call(method, f"/{self.name}/{key}".rstrip("/"), body)

@@ -15,7 +15,7 @@ from faults.rig.cluster import ALL, Cluster
 from faults.rig.disks import back_up, restore_mark, swap_disk
 from faults.rig.scenes import peer_closes
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import never, until
 
 # A restored store is exposed by its witness. An image brings that back too, and is exposed by a later mark.
 # If none has landed, the image is inside the window, and only a proof shows it to be old.
@@ -97,7 +97,7 @@ def require_refusal(cluster: Cluster, *channels: Channel) -> None:
     await_salvage(cluster)
     for word, replica in itertools.product(("attest", "replace"), ALL):
         cluster.command(word, str(replica), "--yes")
-    require(not within(3, lambda: cluster.status()["serving"]), "one of two histories goes on")
+    require(never(3, lambda: cluster.status()["serving"]), "one of two histories goes on")
     close = cluster.command("close", *(f"{channel.id:016x}" for channel in channels), "--timeout", "2")
     require(close.returncode, "a channel was closed from one of two histories")
     require(cluster.running() == list(ALL), "a replica has crashed")

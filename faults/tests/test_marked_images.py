@@ -25,7 +25,7 @@ from faults.rig.restores import (
     restore_all,
 )
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import never, until, within
 
 
 def restore_with_no_proof(cluster: Cluster, name: str = "backup", blocks: int = 0) -> None:
@@ -40,7 +40,7 @@ def require_refusal(cluster: Cluster, *as_backed_up: Channel) -> None:
     require("The marks show an old image" in cluster.command("status").stdout, "`status` does not say why")
     for replica in cluster.status()["exposed"]:
         require(cluster.command("attest", str(replica), "--yes").returncode, "an exposed image was attested")
-    require(not within(2, lambda: cluster.status()["serving"]), "images serve")
+    require(never(2, lambda: cluster.status()["serving"]), "images serve")
     writer = cluster.writer
     connection = quorumwatch.connect(cluster.gateway_address, cluster.bundle(NODE))
     cluster.writer = quorumwatch.Writer(cluster.cleanup.enter_context(connection), timeout=1)
@@ -205,6 +205,6 @@ def test_with_no_bucket_a_blackout_waits_for_three_attests(cleanup: ExitStack) -
     require("lose every coin" in cluster.command("attest", "0").stderr, "`attest` does not name its risk")
     for replica in "01":
         cluster.must("attest", replica, "--yes")
-    require(not within(2, lambda: cluster.status()["serving"]), "two attests are taken for enough")
+    require(never(2, lambda: cluster.status()["serving"]), "two attests are taken for enough")
     cluster.must("attest", "2", "--yes")
     require_resumption(cluster, channel)

@@ -16,7 +16,7 @@ from faults.rig.cluster import ALL, PROGRAM, Cluster
 from faults.rig.disks import swap_disk
 from faults.rig.restores import back_up_all, closes, require_nothing_revoked, restore_all
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import never, until
 
 pytestmark = needs_weed
 
@@ -64,7 +64,7 @@ def require_service(channel: Channel) -> None:
 
 def require_wait_for_attest(cluster: Cluster) -> None:
     until(lambda: (status := cluster.status())["awaiting_attest"] or status["serving"], "the verdict")
-    require(not within(3, lambda: cluster.status()["serving"]), "stores serve that nothing vouches for")
+    require(never(3, lambda: cluster.status()["serving"]), "stores serve that nothing vouches for")
 
 
 def check(cluster: Cluster, replica: int) -> subprocess.CompletedProcess[str]:

@@ -3,7 +3,7 @@
 use std::{env, error::Error as StdError, iter, path::PathBuf};
 
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder},
     path::Path,
 };
@@ -40,11 +40,15 @@ impl Bucket {
     /// Only with keys in hand: without any, the library would ask a cloud's metadata address.
     fn connect(&self) -> Result<Client> {
         let Keys { id, secret, token } = Keys::find(&self.keys_file)?;
+        let endpoint = self.url.endpoint.clone().or_else(|| env::var("AWS_ENDPOINT_URL").ok());
+        // A host with no certificates installed can still speak plain HTTP.
+        let is_plain = endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
+        let options = ClientOptions::new().with_allow_http(is_plain).with_no_system_certificates(is_plain);
         let mut builder = AmazonS3Builder::new()
             .with_access_key_id(id)
             .with_secret_access_key(secret)
             .with_bucket_name(&self.url.bucket)
-            .with_allow_http(true)
+            .with_client_options(options)
             // The next mark is the retry. One by the library could be refused because of its own first try.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         if let Some(token) = token {
@@ -53,7 +57,7 @@ impl Bucket {
         if let Some(region) = self.url.region.clone().or_else(|| env::var("AWS_REGION").ok()) {
             builder = builder.with_region(region);
         }
-        if let Some(endpoint) = self.url.endpoint.clone().or_else(|| env::var("AWS_ENDPOINT_URL").ok()) {
+        if let Some(endpoint) = endpoint {
             builder = builder.with_endpoint(endpoint);
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(failed)?;

@@ -46,7 +46,7 @@ impl Keys {
         })
     }
 
-    /// The library panics at one that no header can hold, which would end the replica.
+    /// The library's own refusal would not say that a key is at fault.
     fn checked(self, source: &Path) -> Result<Self> {
         let fits = |text: &String| text.chars().all(|c| c.is_ascii_graphic());
         match fits(&self.id) && self.token.as_ref().is_none_or(fits) {
