@@ -3,11 +3,15 @@
 //! An update wakes two threads in a row. The I/O thread reads a batch of frames and feeds them to the machine,
 //! and the store's flusher writes the answer to the socket itself. Signature work runs beside the flush, on
 //! workers that also answer for themselves.
+//!
+//! Only the nodes' writers are on that thread. Peers, operators and the clock have another, so no freeze or look
+//! waits for a read of updates.
 
 mod bundle_check;
 mod courier;
 mod disk;
 mod dispatch;
+mod event_loop;
 mod fair_queue;
 mod handle;
 mod lanes;

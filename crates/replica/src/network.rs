@@ -1,4 +1,4 @@
-//! The I/O thread's tasks: connections, the replica's messages to itself, and the clock.
+//! The connections, the replica's messages to itself, and the clock. The nodes' writers have a thread to themselves.
 
 use std::{
     sync::Arc,
@@ -8,7 +8,7 @@ use std::{
 use consensus::Action;
 use parking_lot::Mutex;
 use quorum::{Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
-use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
+use tokio::{net::TcpListener, runtime, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
 use wire::{
     Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig, Rota,
@@ -30,7 +30,7 @@ const MAX_SCRIPT_BYTES: usize = 128;
 pub(crate) async fn serve(
     config: &ReplicaConfig,
     credentials: Credentials,
-    listener: TcpListener,
+    (listener, writers): (TcpListener, runtime::Handle),
     own_messages: mpsc::Receiver<Message>,
     replica: &Handle,
     directory: &wire::Directory,
@@ -54,6 +54,7 @@ pub(crate) async fn serve(
         credentials,
         config.cluster.settings(),
         directory.clone(),
+        writers,
         async move |mut connection| {
             // Its own messages never cross the network, so this caller has its certificate by mistake.
             if connection.peer() == own_name {

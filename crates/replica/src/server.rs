@@ -5,7 +5,6 @@ use std::{
     path::PathBuf,
     pin::pin,
     sync::Arc,
-    thread::{self, JoinHandle},
     time::{Duration, SystemTime},
 };
 
@@ -25,6 +24,7 @@ use wire::{Credentials, ReplicaConfig};
 use crate::{
     Handle, disk,
     dispatch::Dispatcher,
+    event_loop::EventLoop,
     marker, metrics,
     moves::{self, Ousted},
     network,
@@ -101,7 +101,8 @@ pub struct Server {
     replica: Handle,
     ousted: oneshot::Receiver<Ousted>,
     witness_is_back: oneshot::Receiver<()>,
-    io_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    /// For the peers, and for the nodes' writers.
+    event_loops: Option<[EventLoop; 2]>,
     watcher: Option<Watcher>,
     _workers: Workers,
     _metrics: Option<wire::monitoring::Endpoint>,
@@ -170,33 +171,29 @@ impl Server {
         let serve = |listener| wire::monitoring::Endpoint::start(listener, move |path| sources.page_at(path));
         let metrics = metrics_listener.map(serve).transpose()?;
 
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let listener = {
-            let _inside = runtime.enter();
-            TcpListener::from_std(listener)?
-        };
-        let ((stop, stopped), served) = (oneshot::channel(), replica.clone());
         let directory = wire::Directory::of_replica(&config.data, roster, replica.clone());
-        let (oust, ousted) = oneshot::channel();
-        let thread = thread::Builder::new().name("io".to_owned()).spawn(move || {
+        let ((oust, ousted), served) = (oneshot::channel(), replica.clone());
+        // Among a thousand writers, each of a freeze's round trips would wait for a turn of every one.
+        let io = EventLoop::start("io", async |stopped| _ = stopped.await)?;
+        let writers = io.runtime.clone();
+        let peers = EventLoop::start("peers", async move |stopped| {
+            let listener = TcpListener::from_std(listener).expect("a new runtime has room for one socket");
             if let Some(budget) = config.entry().disk_budget_mib {
-                runtime.spawn(disk::keep_to_budget(upkeep.clone(), config.data.clone(), budget));
+                tokio::spawn(disk::keep_to_budget(upkeep.clone(), config.data.clone(), budget));
             }
-            runtime.spawn(disk::watch(upkeep, served.clone()));
-            runtime.block_on(async {
-                tokio::select! {
-                    () = network::serve(&config, credentials, listener, own_messages, &served, &directory) => {}
-                    Some(ousted) = moves::follow(&config, &served, &directory) => drop(oust.send(ousted)),
-                    _ = stopped => {}
-                }
-            });
+            tokio::spawn(disk::watch(upkeep, served.clone()));
+            tokio::select! {
+                () = network::serve(&config, credentials, (listener, writers), own_messages, &served, &directory) => {}
+                Some(ousted) = moves::follow(&config, &served, &directory) => drop(oust.send(ousted)),
+                _ = stopped => {}
+            }
             directory.save();
         })?;
         Ok(Self {
             witness_is_back: disk::await_witness(unreached_witness, replica.clone()),
             replica,
             ousted,
-            io_thread: Some((stop, thread)),
+            event_loops: Some([peers, io]),
             watcher,
             _workers: workers,
             _metrics: metrics,
@@ -211,10 +208,7 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.watcher = None;
-        if let Some((stop, thread)) = self.io_thread.take() {
-            drop(stop);
-            thread.join().expect("the I/O thread panicked");
-        }
+        self.event_loops = None;
         marker::finish(&self.replica);
         self.replica.stop();
     }

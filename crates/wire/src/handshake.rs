@@ -1,6 +1,6 @@
 //! The first words of a connection, at both its ends.
 
-use std::{io, sync::Arc};
+use std::{io, panic::resume_unwind, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::{Claim, Greeting, Placement};
@@ -8,7 +8,7 @@ use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    runtime::{Builder, Runtime},
+    runtime::{Builder, Handle, Runtime},
     sync::{OnceCell, OwnedSemaphorePermit},
     task::JoinSet,
     time::timeout,
@@ -136,22 +136,26 @@ fn require_own_slot(credentials: &Credentials, ours: &Greeting) -> Result<(), Li
 }
 
 /// Runs `serve` in a task of its own for each caller that shows a certificate of this cluster, and tells each
-/// the replica's `settings`. Never returns, and ends those tasks when dropped.
+/// the replica's `settings`. A writer's task and socket move to the `writers` runtime. Never returns, and ends those tasks when dropped.
 pub async fn accept<F>(
     listener: TcpListener,
     credentials: Credentials,
     settings: Settings,
     directory: Directory,
+    writers: Handle,
     serve: impl FnOnce(Connection) -> F + Clone + Send + 'static,
 ) where
-    F: Future<Output = ()> + Send,
+    F: Future<Output = ()> + Send + 'static,
 {
-    let door = Arc::new(Door { credentials, settings, directory, seats: Seats::new() });
+    let door = Arc::new(Door { credentials, settings, directory, writers, seats: Seats::new() });
     listen(listener, MAX_HANDSHAKES, move |socket, from, newcomer| {
         let (door, serve) = (door.clone(), serve.clone());
         async move {
             let admitted = timeout(SILENCE_LIMIT, door.admit(socket, newcomer)).await;
             match admitted.unwrap_or(Err(LinkError::Silent)) {
+                Ok((connection, _)) if connection.purpose() == Purpose::Writer => {
+                    run_on(&door.writers, serve(connection)).await;
+                }
                 Ok((connection, _seat)) => serve(connection).await,
                 Err(LinkError::Unaccepted { slot, placement }) => door.call_back(slot, &placement).await,
                 Err(cause) if cause.is_refusal() => warn!(%from, %cause, "refused a caller"),
@@ -171,15 +175,25 @@ async fn aside<T: Send + 'static>(
     let start = async || {
         Builder::new_multi_thread().worker_threads(1).thread_name("handshakes").enable_time().build()
     };
-    let mut task = JoinSet::new();
-    task.spawn_on(handshake, THREAD.get_or_try_init(start).await?.handle());
-    task.join_all().await.remove(0)
+    let thread = THREAD.get_or_try_init(start).await?;
+    run_on(thread.handle(), handshake).await.unwrap_or(Err(LinkError::Closed))
+}
+
+/// Dropping this ends the task. `None` if that runtime has ended first.
+async fn run_on<T: Send + 'static>(
+    runtime: &Handle,
+    task: impl Future<Output = T> + Send + 'static,
+) -> Option<T> {
+    let mut tasks = JoinSet::new();
+    tasks.spawn_on(task, runtime);
+    tasks.join_next().await?.map_err(|cause| cause.try_into_panic().map(resume_unwind)).ok()
 }
 
 struct Door {
     credentials: Credentials,
     settings: Settings,
     directory: Directory,
+    writers: Handle,
     seats: Seats,
 }
 
@@ -210,7 +224,11 @@ impl Door {
         stream.write_all(&with_length(ADMITTED, &(&self.settings, &ours))?).await?;
         stream.flush().await?;
         require_own_slot(&self.credentials, &ours).map_err(|_| LinkError::Closed)?;
-        let (socket, tls) = stream.into_inner();
+        let (mut socket, tls) = stream.into_inner();
+        if purpose == Purpose::Writer {
+            let _inside = self.writers.enter();
+            socket = TcpStream::from_std(socket.into_std()?)?;
+        }
         let connection = Connection::new(socket, tls.into(), self.credentials.clone(), purpose)?;
         if let Purpose::Peer(slot) = purpose {
             self.directory.guard(slot, claimed(&theirs), connection.link())?;

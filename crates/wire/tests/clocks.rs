@@ -46,6 +46,7 @@ async fn connects(replica_years: i64, node_years: i64) -> bool {
         replica.clone(),
         Settings::default(),
         Default::default(),
+        tokio::runtime::Handle::current(),
         async |_: Connection| {},
     ));
     let is_admitted = Dialer::new(node, 0, address).dial().await.is_ok();

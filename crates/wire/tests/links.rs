@@ -23,6 +23,7 @@ async fn echo_server(bundle: &Path) -> HostPort {
         Credentials::load(bundle).unwrap(),
         Settings::default(),
         Default::default(),
+        tokio::runtime::Handle::current(),
         async |connection: Connection| {
             let link = connection.link();
             let echo = |frames: &mut Deframer| {
@@ -111,6 +112,7 @@ async fn a_silent_connection_is_dropped() {
         credentials,
         Settings::default(),
         Default::default(),
+        tokio::runtime::Handle::current(),
         async |_held: Connection| std::future::pending().await,
     ));
     let connection = dial(&dir.path().join("node"), 0, &address).await.unwrap();
@@ -219,7 +221,14 @@ async fn holding_server(bundle: &Path) -> HostPort {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, credentials) = (listener.local_addr().unwrap().into(), Credentials::load(bundle).unwrap());
     let hold = async |_held: Connection| std::future::pending().await;
-    tokio::spawn(accept(listener, credentials, Settings::default(), Default::default(), hold));
+    tokio::spawn(accept(
+        listener,
+        credentials,
+        Settings::default(),
+        Default::default(),
+        tokio::runtime::Handle::current(),
+        hold,
+    ));
     address
 }
 
