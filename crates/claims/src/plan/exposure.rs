@@ -8,11 +8,15 @@ use channel::{ChannelName, NodeId};
 use policy::Prices;
 use quorum::Cover;
 
+use crate::plan::distant::Distant;
 use crate::plan::obligations::{Close, Obligations, Title, count_batches, value_sat};
 use crate::resolver::rush::Crowd;
+use crate::tracker::deadlines::{LEISURELY, RECEIVED_LEAD};
 
 /// A reservation allows for a claim's premium, or for a rise in fees.
 pub(crate) const RESERVED_PERCENT: u64 = 125;
+/// The least that beats a rate, and leaves room for a replacement.
+pub(crate) const BARE_PERCENT: u64 = 103;
 
 /// What the next block may ask.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,6 +81,10 @@ pub(crate) struct Exposure {
     closing: BTreeSet<ChannelName>,
     /// Those that have HTLCs of ours, by the last block of each.
     last_blocks: BTreeSet<(u32, ChannelName)>,
+    /// All of them, by [`first_need`]. Those above the `horizon` are `distant`, and the others near.
+    by_need: BTreeSet<(u32, ChannelName)>,
+    horizon: u32,
+    distant: Distant,
     rates: Rates,
     sums: Sums,
     /// Only those that have HTLCs.
@@ -137,7 +145,33 @@ impl Sums {
     }
 }
 
+/// The first expiry, or zero if the channel may need a fee at once.
+fn first_need(channel: &Obligations, is_closing: bool) -> u32 {
+    let has_claim = if channel.close == Close::Confirmed { channel.has_earned() } else { is_closing };
+    channel.htlcs.iter().map(|htlc| htlc.expiry).min().filter(|_| !has_claim).unwrap_or(0)
+}
+
 impl Exposure {
+    pub fn near(&self) -> impl Iterator<Item = (ChannelName, &Obligations)> {
+        self.by_need.range(..(self.horizon + 1, ChannelName::MIN)).map(|(_, id)| (*id, &self.channels[id]))
+    }
+
+    pub fn distant(&self) -> &Distant {
+        &self.distant
+    }
+
+    pub fn set_height(&mut self, height: u32) {
+        let new = height + RECEIVED_LEAD + LEISURELY;
+        let old = std::mem::replace(&mut self.horizon, new);
+        let change: fn(u64, u64) -> u64 =
+            if new > old { |sum, part| sum - part } else { |sum, part| sum + part };
+        for (_, id) in
+            self.by_need.range((old.min(new) + 1, ChannelName::MIN)..(old.max(new) + 1, ChannelName::MIN))
+        {
+            self.distant.count(id.node, &self.channels[id], self.rates, change);
+        }
+    }
+
     pub fn rates(&self) -> Rates {
         self.rates
     }
@@ -190,24 +224,31 @@ impl Exposure {
     /// Returns whether anything has changed.
     pub fn set(&mut self, id: ChannelName, new: Option<Obligations>, is_closing: bool) -> bool {
         let new = new.filter(|new| !new.htlcs.is_empty());
-        let has_moved =
-            if is_closing && new.is_some() { self.closing.insert(id) } else { self.closing.remove(&id) };
-        if self.channels.get(&id) == new.as_ref() {
-            return has_moved;
+        let was_closing = self.closing.contains(&id);
+        if self.channels.get(&id) == new.as_ref() && (was_closing == is_closing || new.is_none()) {
+            return false;
         }
         if let Some(old) = self.channels.remove(&id) {
-            self.count(id.node, &old, |sum, part| sum - part);
+            let need = first_need(&old, self.closing.remove(&id));
+            self.by_need.remove(&(need, id));
+            self.count(id.node, &old, need, |sum, part| sum - part);
             old.last_blocks().for_each(|last| _ = self.last_blocks.remove(&(last, id)));
         }
         if let Some(new) = new {
-            self.count(id.node, &new, |sum, part| sum + part);
+            let need = first_need(&new, is_closing);
+            self.closing.extend(is_closing.then_some(id));
+            self.by_need.insert((need, id));
+            self.count(id.node, &new, need, |sum, part| sum + part);
             self.last_blocks.extend(new.last_blocks().map(|last| (last, id)));
             self.channels.insert(id, new);
         }
         true
     }
 
-    fn count(&mut self, node: NodeId, channel: &Obligations, change: fn(u64, u64) -> u64) {
+    fn count(&mut self, node: NodeId, channel: &Obligations, need: u32, change: fn(u64, u64) -> u64) {
+        if need > self.horizon {
+            self.distant.count(node, channel, self.rates, change);
+        }
         let sums = Sums::of(channel, self.rates);
         self.sums.apply(change, sums);
         self.crowd.count(channel, change);
@@ -230,6 +271,8 @@ impl Exposure {
         if std::mem::replace(&mut self.rates, rates) == rates {
             return false;
         }
+        let distant = self.by_need.range((self.horizon + 1, ChannelName::MIN)..);
+        self.distant.set_rates(distant.map(|(_, id)| &self.channels[id]), rates);
         self.sums = Sums::default();
         for (node, own) in &mut self.nodes {
             own.sums = Sums::default();

@@ -3,7 +3,6 @@
 //! [`Ledger::reserve`] is a pure function of the obligations, the wallet, the rates and the height. It goes by
 //! confirmed data alone, and is never stored. A transaction may spend its own reservation, and then the surplus.
 
-mod loans;
 mod rations;
 
 use std::collections::BTreeMap;
@@ -11,10 +10,10 @@ use std::collections::BTreeMap;
 use channel::{ChannelName, NodeId};
 use policy::{Prices, guaranteed_sat};
 
-pub(crate) use self::loans::Loan;
 use self::rations::{in_full, ration};
 use crate::plan::charges::Charges;
 use crate::plan::exposure::Exposure;
+use crate::plan::obligations::Obligations;
 
 /// The rate at which each HTLC output of a confirmed commitment is reserved for, if at any.
 pub(crate) type RatesByOutput = BTreeMap<u32, Prices>;
@@ -34,6 +33,15 @@ pub(crate) struct Ledger {
     /// Some HTLC has less than its whole reservation.
     pub is_short: bool,
     pub loan: Loan,
+}
+
+/// What distant HTLCs can spare for the promised closes, and still be won at today's rates with no top-up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Loan {
+    /// What ordered closes may spend beyond the surplus: those HTLCs' margin against a rise.
+    pub fees_sat: u64,
+    /// What they may hold beyond it. Their change is back long before those HTLCs need it.
+    pub coins_sat: u64,
 }
 
 /// What is set aside for one channel.
@@ -81,6 +89,18 @@ impl Ledger {
             is_short: left_sat.is_none(),
             loan: Loan::default(),
         }
+    }
+
+    /// For no more fees than are `promised`.
+    pub fn lend(&mut self, exposure: &Exposure, promised_sat: u64) {
+        let rates = exposure.rates();
+        let need_sat = |(_, channel): (_, &Obligations)| {
+            let reserved_sat = channel.cost_sat(rates.reserved(), channel.worthwhile(rates.least));
+            channel.defence_sat(rates.least, rates.reserved()).max(reserved_sat)
+        };
+        let coins_sat = self.reserved_sat.saturating_sub(exposure.near().map(need_sat).sum());
+        let fees_sat = coins_sat.saturating_sub(exposure.distant().bare_sat()).min(promised_sat);
+        self.loan = Loan { fees_sat, coins_sat };
     }
 
     /// `None` unless some of the channel's HTLCs may have to be left out of its transactions.

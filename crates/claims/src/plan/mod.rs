@@ -4,6 +4,7 @@ pub(crate) mod bidding;
 pub(crate) mod bids;
 pub(crate) mod block_rates;
 pub(crate) mod charges;
+pub(crate) mod distant;
 pub(crate) mod exposure;
 pub(crate) mod grants;
 pub(crate) mod holdings;

@@ -11,7 +11,7 @@ use crate::engine::Engine;
 use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, Rates};
 use crate::plan::grants::reserved_for_split;
-use crate::plan::ledger::{Ledger, Loan};
+use crate::plan::ledger::Ledger;
 use crate::plan::market::Market;
 use crate::plan::obligations::{Close, Obligations};
 use crate::resolver::budget::less;
@@ -142,6 +142,7 @@ impl Engine {
         }
         let held = less(self.wallet.can_pay(market.planning_rate()), self.reserved_for_split());
         let Forecast { exposure, charges, ledger, mass_close, .. } = &mut self.forecast;
+        exposure.set_height(self.tracker.height());
         let old = std::mem::replace(
             ledger,
             Ledger::reserve(exposure, charges, held.to_sat(), self.tracker.height()),
@@ -149,7 +150,7 @@ impl Engine {
         let closes = mass_close.closes(self.pending.ordered_closes());
         if ledger.surplus_sat < closes * Reserve::COIN_SAT {
             let promised_sat = closes * Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
-            ledger.loan = Loan::of(exposure, ledger.reserved_sat, promised_sat, self.tracker.height());
+            ledger.lend(exposure, promised_sat);
         }
         let closing = exposure.closing().map(|(id, _)| id);
         let regrouped = Vec::from_iter(closing.filter(|id| old.rationed(*id) != ledger.rationed(*id)));

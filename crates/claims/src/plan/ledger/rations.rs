@@ -8,12 +8,11 @@ use policy::{HtlcBatch, Prices, in_proportion};
 use rustc_hash::FxHashSet;
 
 use super::Reservation;
-use crate::plan::exposure::{Exposure, RESERVED_PERCENT, Rates};
+use crate::plan::distant::Lot;
+use crate::plan::exposure::{BARE_PERCENT, Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::obligations::{Obligation, Obligations, Title, value_sat};
 use crate::tracker::deadlines::RECEIVED_LEAD;
 
-/// The least that beats a rate, and leaves room for a replacement.
-pub(super) const BARE_PERCENT: u64 = 103;
 /// A satoshi of margin counts so many times less than one that wins an HTLC.
 const MARGIN_DISCOUNT: u64 = 4;
 /// An HTLC that is due in so many blocks counts half, since a top-up may come first.
@@ -35,6 +34,7 @@ pub(super) struct Rations {
 struct Step {
     merit: Reverse<u64>,
     prices: Prices,
+    /// The lots are numbered after the channels.
     account: usize,
     /// `None` for the close of a channel that a forward came in on.
     htlc: Option<usize>,
@@ -48,8 +48,40 @@ struct Outcome<'a> {
 }
 
 fn weighed(htlc: &Obligation, height: u32) -> u64 {
-    let blocks_left = u64::from(htlc.expiry.saturating_sub(height));
-    htlc.sat.saturating_mul(1000 * HALF_WEIGHT_BLOCKS) / (HALF_WEIGHT_BLOCKS + blocks_left)
+    weighed_at(htlc.sat, htlc.expiry, height)
+}
+
+fn weighed_at(sat: u64, expiry: u32, height: u32) -> u64 {
+    sat.saturating_mul(1000 * HALF_WEIGHT_BLOCKS)
+        / (HALF_WEIGHT_BLOCKS + u64::from(expiry.saturating_sub(height)))
+}
+
+/// The reservation of a lot of distant HTLCs, as it grows.
+#[derive(Clone, Copy)]
+struct LotAccount {
+    node: NodeId,
+    lot: Lot,
+    weighed: u64,
+    /// How many of its claims have been given anything, and how much in all.
+    claims: u64,
+    given_sat: u64,
+}
+
+impl LotAccount {
+    fn raise(&mut self, prices: Prices, left_sat: &mut u64) {
+        let each_sat = self.lot.cost_sat(prices).div_ceil(self.lot.claims).max(1);
+        let margin_sat = (each_sat * self.claims).saturating_sub(self.given_sat).min(*left_sat);
+        let more = (self.lot.claims - self.claims).min((*left_sat - margin_sat) / each_sat);
+        let taken_sat = margin_sat + more * each_sat;
+        (self.claims, self.given_sat, *left_sat) =
+            (self.claims + more, self.given_sat + taken_sat, *left_sat - taken_sat);
+    }
+
+    fn weighed_gain(&self, prices: Prices) -> u64 {
+        let gain =
+            in_proportion(self.weighed, self.lot.value_sat - self.lot.cost_sat(prices), self.lot.value_sat);
+        in_proportion(gain, self.claims, self.lot.claims)
+    }
 }
 
 fn weighed_sum<'a>(htlcs: impl Iterator<Item = &'a Obligation>, height: u32) -> u64 {
@@ -198,10 +230,25 @@ pub(super) fn ration(
 ) -> Rations {
     let rates = exposure.rates();
     let mut accounts =
-        Vec::from_iter(exposure.channels().map(|(id, channel)| (id, Account::new(channel, rates))));
-    let steps = steps(&mut accounts, exposure, height);
+        Vec::from_iter(exposure.near().map(|(id, channel)| (id, Account::new(channel, rates))));
+    accounts.sort_unstable_by_key(|(id, _)| *id);
+    let lots = exposure.distant().lots().filter(|(.., lot)| lot.value_sat > lot.cost_sat(rates.least));
+    let lots = Vec::from_iter(lots.map(|(node, expiry, lot)| LotAccount {
+        node,
+        lot,
+        weighed: weighed_at(lot.value_sat, expiry, height),
+        claims: 0,
+        given_sat: 0,
+    }));
+    let steps = steps(&mut accounts, &lots, exposure, height);
     let plan = |first: &[Step]| {
-        Outcome::of(accounts.clone(), first.iter().chain(&steps), (parts.clone(), supply_sat), rates, height)
+        Outcome::of(
+            (accounts.clone(), lots.clone()),
+            first.iter().chain(&steps),
+            (parts.clone(), supply_sat),
+            rates,
+            height,
+        )
     };
     let mut best = plan(&[]);
     let left_out = best.accounts.iter().enumerate().filter(|(_, (_, account))| {
@@ -231,10 +278,15 @@ pub(super) fn ration(
 
 /// A forward whose channels are both open most likely needs no fee, and seldom both closes. So what only insures such
 /// forwards comes after their node's HTLCs that are due. The dearest one's incoming close stays, and insures them all.
-fn steps(accounts: &mut [(ChannelName, Account)], exposure: &Exposure, height: u32) -> Vec<Step> {
+fn steps(
+    accounts: &mut [(ChannelName, Account)],
+    lots: &[LotAccount],
+    exposure: &Exposure,
+    height: u32,
+) -> Vec<Step> {
     let (rates, closing) = (exposure.rates(), FxHashSet::from_iter(exposure.closing().map(|(id, _)| id)));
     let [mut offered, mut received, mut on_chain] = [(); 3].map(|()| FxHashSet::default());
-    for (id, channel) in exposure.channels() {
+    for (id, channel) in exposure.near() {
         for htlc in &channel.htlcs {
             if htlc.title == Title::Offered { &mut offered } else { &mut received }
                 .insert((id.node, htlc.hash));
@@ -273,6 +325,12 @@ fn steps(accounts: &mut [(ChannelName, Account)], exposure: &Exposure, height: u
                 .extend(incoming);
         }
     }
+    for (account, LotAccount { node, lot, weighed, .. }) in (accounts.len()..).zip(lots) {
+        let [bare, margins @ ..] = steps_up(rates, weighed / lot.cost_sat(rates.least).max(1))
+            .map(|(prices, merit)| Step { merit: Reverse(merit), prices, account, htlc: Some(0) });
+        steps.push(bare);
+        nodes.entry(*node).or_default().steps.extend(margins);
+    }
     steps.extend(nodes.into_values().flat_map(Insurance::into_steps));
     steps.sort_unstable();
     steps
@@ -296,22 +354,25 @@ impl Insurance {
 
 impl<'a> Outcome<'a> {
     fn of<'s>(
-        mut accounts: Vec<(ChannelName, Account<'a>)>,
+        (mut accounts, mut lots): (Vec<(ChannelName, Account<'a>)>, Vec<LotAccount>),
         steps: impl Iterator<Item = &'s Step> + Clone,
         (mut parts, mut left_sat): (BTreeMap<NodeId, u64>, u64),
         rates: Rates,
         height: u32,
     ) -> Self {
+        let nodes =
+            Vec::from_iter(accounts.iter().map(|(id, _)| id.node).chain(lots.iter().map(|lot| lot.node)));
+        let mut take = |step: &Step, left_sat: &mut u64| match step.account.checked_sub(accounts.len()) {
+            None => accounts[step.account].1.take(step, left_sat),
+            Some(lot) => lots[lot].raise(step.prices, left_sat),
+        };
         if parts.len() > 1 {
             left_sat -= parts.values().sum::<u64>();
-            for step in steps.clone() {
-                let (id, account) = &mut accounts[step.account];
-                account.take(step, parts.entry(id.node).or_default());
-            }
+            steps.clone().for_each(|step| take(step, parts.entry(nodes[step.account]).or_default()));
             left_sat += parts.values().sum::<u64>();
         }
-        steps.for_each(|step| accounts[step.account].1.take(step, &mut left_sat));
-        let mut saved = 0_u64;
+        steps.for_each(|step| take(step, &mut left_sat));
+        let mut saved = lots.iter().map(|lot| lot.weighed_gain(rates.least)).fold(0, u64::saturating_add);
         for (_, account) in &mut accounts {
             if account.gain_sat(rates.least) == 0 {
                 left_sat += account.give_up_htlcs();
