@@ -1,6 +1,6 @@
 # In a mass close, a second order with fewer blocks may not hasten a close after a reorg's empty blocks
 
-- State: open
+- State: fixed
 - Harm: minor
 - Found by: the audit
 - Test: `a_second_order_after_a_reorg_hastens_a_close` in `crates/claims/tests/chain/reorgs.rs`
@@ -13,4 +13,6 @@
 
 **Tried.** For those, a quarter of the last block is left for what a replica cannot see.
 
-**Why it is open.** The seal would have to keep the height that each order counts from, which changes the wire and the disk.
+**Fix.** The seal also keeps the order with the fewest blocks, and the height that they count from. A close ranks by whichever of the two ends first. That replaces each replica's own note of when it saw an order, which a restart lost.
+
+Keeping the latest height of any order would be simpler. But repeating a mass close after a reorg would then put all of it ahead of an urgent close.

@@ -151,10 +151,15 @@ impl BorshDeserialize for Channel {
     }
 }
 
+/// The version of an [`Intent`] that ends in its shortest order.
+const INTENT_WITH_ORDER: u8 = 6;
+
 impl BorshSerialize for Intent {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { manner, deadline, was_cooperative } = self;
-        (VERSION, manner, deadline, was_cooperative).serialize(writer)
+        let Self { manner, deadline, was_cooperative, shortest_order } = self;
+        let version = if shortest_order.is_some() { INTENT_WITH_ORDER } else { VERSION };
+        (version, manner, deadline, was_cooperative).serialize(writer)?;
+        shortest_order.map_or(Ok(()), |order| order.serialize(writer))
     }
 }
 
@@ -162,11 +167,14 @@ impl BorshDeserialize for Intent {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         // Its version stands where earlier formats had a bool.
         let version = u8::deserialize_reader(reader)?;
-        if is_earlier(version, "a seal's intent")? {
+        if version != INTENT_WITH_ORDER && is_earlier(version, "a seal's intent")? {
             return migration::intent::read(bool::try_from_slice(&[version])?, reader);
         }
         let (manner, deadline, was_cooperative) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { manner, deadline, was_cooperative })
+        let shortest_order = (version == INTENT_WITH_ORDER)
+            .then(|| BorshDeserialize::deserialize_reader(reader))
+            .transpose()?;
+        Ok(Self { manner, deadline, was_cooperative, shortest_order })
     }
 }
 

@@ -15,6 +15,16 @@ pub struct Intent {
     pub(crate) deadline: Deadline,
     /// A cooperative close may have been signed, and can confirm even once the close is forced.
     pub(crate) was_cooperative: bool,
+    pub(crate) shortest_order: Option<Order>,
+}
+
+/// A forced close within so many blocks. Empty ones do not count, so a later order may be due before one with a lower
+/// deadline. Of two, the lesser wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub blocks: u32,
+    /// The height that they count from.
+    pub since: u32,
 }
 
 /// Of two, the later one here wins.
@@ -73,7 +83,7 @@ impl Deadline {
 
 impl Intent {
     pub(crate) fn new(manner: Manner, deadline: Deadline) -> Self {
-        Self { manner, deadline, was_cooperative: manner == Manner::Cooperative }
+        Self { manner, deadline, was_cooperative: manner == Manner::Cooperative, shortest_order: None }
     }
 
     pub fn cooperative(height: u32) -> Self {
@@ -102,6 +112,11 @@ impl Intent {
         self.manner == Manner::Unasked
     }
 
+    /// `None` if nobody has ordered it, or only before 0.7.0.
+    pub fn shortest_order(self) -> Option<Order> {
+        self.shortest_order
+    }
+
     pub fn is_dated(self) -> bool {
         matches!(self.deadline, Deadline::Height(_))
     }
@@ -119,7 +134,8 @@ impl Intent {
         match self.deadline {
             Deadline::Height(_) => self,
             Deadline::InBlocks(blocks) => {
-                Self { deadline: Deadline::at(height.saturating_add(blocks)), ..self }
+                let order = (self.manner == Manner::Ordered).then_some(Order { blocks, since: height });
+                Self { deadline: Deadline::at(height.saturating_add(blocks)), shortest_order: order, ..self }
             }
         }
     }
@@ -129,6 +145,7 @@ impl Intent {
             manner: self.manner.max(other.manner),
             deadline: self.deadline.min(other.deadline),
             was_cooperative: self.was_cooperative || other.was_cooperative,
+            shortest_order: self.shortest_order.into_iter().chain(other.shortest_order).min(),
         }
     }
 

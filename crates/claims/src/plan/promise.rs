@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use quorum::Intent;
+
 use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::{BURIED, PROMPT};
 
@@ -18,8 +20,30 @@ pub(crate) struct Promise {
     /// The heights that its blocks count from and to.
     pub since: u32,
     pub until: u32,
+    /// The same for an earlier order with more blocks, if that ends lower.
+    pub earlier: Option<(u32, u32)>,
     /// The deadline that an HTLC sets, which every block brings nearer.
     pub latest: u32,
+}
+
+impl Promise {
+    /// An order whose start is not known is taken to have allowed the usual time.
+    pub fn of_close(intent: Intent, latest: u32) -> Self {
+        let lowest = (intent.height().saturating_sub(PROMPT), intent.height());
+        let shortest =
+            intent.shortest_order().map(|order| (order.since, order.since.saturating_add(order.blocks)));
+        let (since, until) = shortest.unwrap_or(lowest);
+        Self { since, until, earlier: (lowest.1 < until).then_some(lowest), latest }
+    }
+
+    /// Whether it has fewer blocks than a mass close takes.
+    pub fn is_hurried(self) -> bool {
+        self.until - self.since < PROMPT
+    }
+
+    fn spans(self) -> impl Iterator<Item = (u32, u32)> {
+        self.earlier.into_iter().chain([(self.since, self.until)])
+    }
 }
 
 /// The heights of the best chain's recent blocks that hold only a coinbase.
@@ -39,8 +63,8 @@ impl EmptyBlocks {
     }
 
     pub fn want_for(&mut self, promise: Promise) {
-        if promise.since + MOST_READ_BACK >= self.read_above {
-            self.wanted_above = self.wanted_above.min(promise.since);
+        for (since, _) in promise.spans().filter(|(since, _)| since + MOST_READ_BACK >= self.read_above) {
+            self.wanted_above = self.wanted_above.min(since);
         }
     }
 
@@ -73,8 +97,11 @@ impl EmptyBlocks {
 
     /// The last height at which a claim is in time.
     pub fn last_in_time(&self, claim: &Claim) -> u32 {
-        claim.promise.map_or(claim.deadline, |Promise { since, until, latest }| {
-            (until + self.heights.range(since + 1..).count() as u32).min(latest).max(claim.deadline)
+        claim.promise.map_or(claim.deadline, |promise| {
+            let last = |(since, until): (u32, u32)| {
+                until.saturating_add(self.heights.range(since + 1..).count() as u32)
+            };
+            promise.spans().map(last).fold(promise.latest, u32::min).max(claim.deadline)
         })
     }
 }

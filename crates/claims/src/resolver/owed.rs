@@ -91,11 +91,7 @@ impl Engine {
         // A child would pay for the peer's funding transaction too.
         claim.is_unfunded = self.lacks_funding_output(record.id) && claim.stake.contested.is_empty();
         claim.has_anchor &= !claim.is_unfunded;
-        // An order from before this replica's start is taken to have allowed the usual time.
-        let (until, seen) = (intent.height(), self.channels.ordered.get(&record.id));
-        let since =
-            seen.filter(|seen| seen.end == until).map_or(until.saturating_sub(PROMPT), |seen| seen.start);
-        claim.promise = claim.stake.is_ordered.then_some(Promise { since, until, latest: for_htlcs });
+        claim.promise = claim.stake.is_ordered.then(|| Promise::of_close(intent, for_htlcs));
         let arrival = self.channels.index.arrival(record.id);
         claim.is_rushed = claim.stake.is_ordered
             && matches!(arrival, Arrival::AtHeight(height) if intent.height() <= height + 2);

@@ -5,7 +5,6 @@ mod openness;
 pub(crate) mod shown;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
@@ -32,8 +31,6 @@ pub(crate) struct Channels {
     pub incomplete: BTreeSet<ChannelName>,
     /// For channels whose close a reorg undid: the height up to which it is left to confirm again.
     pub undone: BTreeMap<ChannelName, u32>,
-    /// For each close that this replica saw ordered: the heights from then to its deadline.
-    pub ordered: FxHashMap<ChannelName, Range<u32>>,
     /// The outputs that cases watch.
     pub watched: Watched,
     /// Those whose claims have to be worked out again.
@@ -111,7 +108,6 @@ impl Engine {
         if let Some(outpoint) = funding(&record).filter(|_| begins_to_close && is_unsure()) {
             self.tracker.ask(outpoint, Some(id));
         }
-        self.note_order(&record);
         if !self.channels.index.update(&record) {
             if record.pruned && self.channels.cases.contains_key(&id) {
                 self.command(Command::Publish(Event::Resolved { channel: id }));
@@ -313,7 +309,6 @@ impl Engine {
     fn forget(&mut self, id: ChannelName) {
         self.drop_case(id);
         self.channels.undone.remove(&id);
-        self.channels.ordered.remove(&id);
         self.channels.index.remove(id);
         self.count_obligations(id);
         self.channels.openness.unchecked.remove(&id);

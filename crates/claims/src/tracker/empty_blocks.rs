@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use bitcoin::{Block, Transaction};
-use quorum::Channel;
 
 use crate::engine::Engine;
 use crate::node::Node;
@@ -20,17 +19,6 @@ pub(crate) fn find_empty_blocks(node: &dyn Node, heights: RangeInclusive<u32>) -
 }
 
 impl Engine {
-    /// To be called before the index takes the record.
-    pub(super) fn note_order(&mut self, record: &Channel) {
-        let deadline = |record: &Channel| Some(record.seal.as_ref()?.intent.height());
-        if let Some(until) = deadline(record)
-            && self.channels.index.get(record.id).is_some_and(|held| deadline(held) != Some(until))
-            && let Some(tip) = self.tracker.follower.tip.filter(|tip| tip.height < until)
-        {
-            self.channels.ordered.insert(record.id, tip.height..until);
-        }
-    }
-
     pub(super) fn start_finding_empty_blocks(&mut self) {
         if !self.is_answering_cheats()
             && let Some(heights) = self.tracker.empty_blocks.take_unread()

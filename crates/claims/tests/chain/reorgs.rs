@@ -1,6 +1,5 @@
 //! Claims that a reorg puts back, and the blocks that it takes from them.
 
-use open_bug::expect_failure;
 use quorum::{Condition, replicas};
 use simchain::NodeSettings;
 
@@ -104,7 +103,7 @@ fn a_second_order_after_a_reorg_hastens_a_close() {
     world.wait(9000);
     world.chain.mine();
     let late = urgent.iter().filter(|id| !world.is_closed(**id)).count();
-    expect_failure!("urgent-close-bids-under-a-backlog", late, right: 0, today: 1..=20);
+    assert_eq!(late, 0);
 }
 
 /// The backlog alone would leave it room.

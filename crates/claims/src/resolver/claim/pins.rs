@@ -54,7 +54,8 @@ impl Claim {
         let later = spends.values().filter(|spend| spend.height > cheat.height + 1);
         let paid = later.filter_map(|spend| paid(&spend.transaction)).sum();
         let left = less(Amount::from_sat(params.funding.value_sat / 1000 * FOR_HASTE), paid);
-        let promise = Promise { since: cheat.height, until: cheat.height + PENALTY, latest: u32::MAX };
+        let promise =
+            Promise { since: cheat.height, until: cheat.height + PENALTY, earlier: None, latest: u32::MAX };
         for claim in claims {
             (claim.for_haste, claim.promise) = (left, claim.is_penalty.then_some(promise));
         }
