@@ -1,12 +1,19 @@
-# Amid outages, a channel can be closed after its overdue HTLC has been removed
+# Amid outages, a close that began for an overdue HTLC is finished although the HTLC has since been removed
 
-- State: seen
+- State: limit
 - Harm: stops
 - Found by: a check of [unreleased work](../unreleased-work.md), which shares this code
-- Test: none yet. It took 100 nodes, 40,000 channels and over a hundred faults
+- Test: `a_freeze_is_dropped_if_its_htlc_is_gone_by_its_turn` in `crates/claims/tests/chain/expiries.rs`
 
 **How it showed.** Nine channels were closed with no order and no HTLC due. In each, the update that removed an expired HTLC had been saved 8 or more blocks after the expiry. None was revoked.
 
-**Cause.** Not known. A minority may have sealed the channel while the HTLC was due, and a seal is never taken back.
+**Cause.** Those nine were not traced, and there are two ways.
 
-**Left to try.** Play that order of events on the virtual clock.
+**Mended.** The seal need not have come first. The watcher found its reason in one look, and the freezer then waited for its turn and for room among the rounds, which can take seconds. Its own look showed the HTLC gone, and it sealed all the same. It now drops a freeze if that look lists none of the HTLCs that were due.
+Dropping it after any update would be simpler, but a peer could then keep a channel open by updating it.
+
+**What is left.** The removal is saved within the round trip from that look to the seal, or by three replicas that an outage kept the seal from.
+
+**Why nothing can work.** A replica that finds one seal cannot know that two absent replicas do not hold it too. If they do, the close may have been certified and published, so the freeze has to be finished.
+
+**Bound.** A channel is sealed for an HTLC only if a trusted majority still listed that HTLC, overdue, in the round before the seal.

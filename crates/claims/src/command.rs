@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelName, Preimage};
+use channel::{ChannelName, Htlc, Preimage};
 use consensus::Replica;
 use quorum::{
     ChainStatus, CloseStatus, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, UnclaimedHtlc, Unpaid,
@@ -24,6 +24,8 @@ pub enum Command {
     /// Up to the commitment with this number.
     ReadMissedHistory(ChannelName, u64),
     Freeze(ChannelName, Intent),
+    /// For these HTLCs, which are due.
+    FreezeDue(ChannelName, Intent, Vec<Htlc>),
     /// For a close on the chain that the record explains.
     FreezeClosed(ChannelName, Intent),
     FreezeForPeer(ChannelName, Intent),
@@ -57,10 +59,13 @@ impl Command {
                 replica.look(now, id, trusted_only || leaves_to_peers, token)
             }
             Self::ReadMissedHistory(id, number) => replica.read_missed_history(now, id, number),
-            Self::Freeze(id, intent) | Self::FreezeClosed(id, intent) if replica.relies_on_peers() => {
+            Self::Freeze(id, intent) | Self::FreezeDue(id, intent, _) | Self::FreezeClosed(id, intent)
+                if replica.relies_on_peers() =>
+            {
                 tell_peers(replica, now, &Gossip::Freeze(id, intent).encode());
             }
             Self::Freeze(id, intent) | Self::FreezeForPeer(id, intent) => replica.freeze(now, id, intent),
+            Self::FreezeDue(id, intent, htlcs) => replica.freeze_for(now, id, intent, htlcs),
             Self::FreezeClosed(id, intent) => replica.freeze_closed(now, id, intent),
             Self::LearnPreimages(shown) => replica.learn_preimages(&shown),
             Self::KeepClaims(claimed) => replica.keep_claims(&claimed),

@@ -2,12 +2,12 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, mem, sync::Arc, time::Duration};
 
-use channel::{ChannelName, Invalid};
+use channel::{ChannelName, Htlc, Invalid};
 use quorum::{
     Answer, Ballot, Change, Channel, Choice, Chosen, Intent, Proven, Refusal, ReplicaSet, Request, Seal,
     Time, doubled, replicas, turn,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use signer::Certificate;
 
 use super::{
@@ -45,6 +45,8 @@ struct Task {
     /// What the chain watcher has asked for.
     wanted: Option<Intent>,
     wanted_at: Time,
+    /// The HTLCs that it was asked for, if that was its only reason.
+    for_htlcs: Vec<Htlc>,
     /// Its reason is a close on the chain that the stores know, so the freeze need not wait for a proof.
     has_closed: bool,
     /// What the orders of the last look asked for, if it found no height.
@@ -99,7 +101,21 @@ impl Freezer {
     }
 
     pub fn want(&mut self, core: &mut Core, rounds: &mut Rounds, id: ChannelName, intent: Intent) {
+        self.want_for(core, rounds, id, intent, Vec::new());
+    }
+
+    pub fn want_for(
+        &mut self,
+        core: &mut Core,
+        rounds: &mut Rounds,
+        id: ChannelName,
+        intent: Intent,
+        htlcs: Vec<Htlc>,
+    ) {
         let task = self.task(core, id, core.now + TURN * place(core, id));
+        if task.wanted.is_none() || !task.for_htlcs.is_empty() {
+            task.for_htlcs = htlcs;
+        }
         task.wanted = Some(task.wanted.map_or(intent, |wanted| wanted.merged(intent)));
         task.wanted_at = core.now;
         self.start_if_due(core, rounds, id);
@@ -352,7 +368,8 @@ impl Task {
         if view.is_in_doubt() {
             self.orders.drain(..).for_each(|order| order.refuse(core, Refusal::ClusterBehind));
         }
-        self.wanted.take_if(|_| core.now > self.wanted_at + REASON_KEEPS + patience);
+        let is_settled = !self.for_htlcs.is_empty() && !lists_any(&view, &self.for_htlcs);
+        self.wanted.take_if(|_| is_settled || core.now > self.wanted_at + REASON_KEEPS + patience);
         let seal = view.seal.as_deref();
         let mut asked = Vec::from_iter(self.wanted.into_iter().chain(seal.map(|seal| seal.intent)));
         asked.extend(view.held_close().filter(|_| !core.awaits_proof));
@@ -393,6 +410,12 @@ impl Task {
 pub(super) fn is_unfinished(core: &Core, record: &Channel) -> bool {
     (record.seal.is_some() && record.frozen().is_none() && !proof_wait::holds_seal(core, record))
         || (!core.awaits_proof && record.held_close().is_some())
+}
+
+fn lists_any(view: &Channel, htlcs: &[Htlc]) -> bool {
+    let wanted = FxHashSet::from_iter(htlcs);
+    let mut commitments = view.states().flat_map(|state| view.unrevoked_commitments(state));
+    commitments.any(|commitment| commitment.htlcs.iter().any(|htlc| wanted.contains(htlc)))
 }
 
 /// A choice that may have three votes must stand. Otherwise the newest state is the only safe one: three

@@ -382,8 +382,13 @@ impl Replica {
     /// Freezes the channel, when it is this replica's turn. The caller must have found its reason in a
     /// trusted look. With no majority nothing happens, and the caller must try again.
     pub fn freeze(&mut self, now: Time, id: ChannelName, intent: Intent) {
+        self.freeze_for(now, id, intent, Vec::new());
+    }
+
+    /// The same, unless there are `htlcs` and all of them have gone by its turn.
+    pub fn freeze_for(&mut self, now: Time, id: ChannelName, intent: Intent, htlcs: Vec<channel::Htlc>) {
         self.core.now = now;
-        self.freezer.want(&mut self.core, &mut self.rounds, id, intent);
+        self.freezer.want_for(&mut self.core, &mut self.rounds, id, intent, htlcs);
         self.follow_up();
     }
 

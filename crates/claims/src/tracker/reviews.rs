@@ -11,7 +11,7 @@ use quorum::{Channel, Intent, Seal, Spender, Time, doubled};
 use crate::Command;
 use crate::engine::{Engine, Purpose};
 use crate::resolver::case::Vetting;
-use crate::tracker::deadlines::{AFTER_REORG, LEISURELY, PROMPT, is_forced};
+use crate::tracker::deadlines::{AFTER_REORG, LEISURELY, PROMPT, closing_htlcs, is_forced};
 use crate::tracker::funding::holds_nothing_of_ours;
 use crate::tracker::identify::Kind;
 
@@ -207,14 +207,16 @@ impl Engine {
             return;
         }
         let height = self.tracker.height();
-        let forced = |blocks| Command::Freeze(id, Intent::unasked(height + blocks));
         match concern {
             // The view alone decides: our own record may hold a tail that is junk.
             Concern::Due if trusted && self.is_close_due(view) => {
                 let cause =
                     if view.seal.is_some() { "its close is overdue" } else { "an HTLC is near its deadline" };
                 self.chronicle.note_cause(id, cause);
-                self.command(forced(PROMPT))
+                let htlcs = closing_htlcs(view, self.tracker.late_htlcs(id), self.forecast.rush);
+                let due =
+                    htlcs.filter(|(due, _)| *due <= height && view.seal.is_none()).map(|(_, htlc)| *htlc);
+                self.command(Command::FreezeDue(id, Intent::unasked(height + PROMPT), due.collect()))
             }
             Concern::Uninformed | Concern::Unsealed if self.needs_freeze(view) => {
                 let freeze = if self.knows_close(id) { Command::FreezeClosed } else { Command::Freeze };
@@ -222,7 +224,8 @@ impl Engine {
             }
             Concern::Abandoned if trusted && self.tracker.fundings.is_abandoned(view) => {
                 self.chronicle.note_cause(id, "it was never funded");
-                self.command(if is_empty_for_good(view) { Command::Prune(id) } else { forced(LEISURELY) });
+                let forced = Command::Freeze(id, Intent::unasked(height + LEISURELY));
+                self.command(if is_empty_for_good(view) { Command::Prune(id) } else { forced });
             }
             Concern::Resolved if trusted => {
                 // After a long outage, the channel's turn among the refunds may not have come yet.

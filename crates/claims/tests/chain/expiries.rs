@@ -302,3 +302,27 @@ fn a_full_replica_with_the_only_bitcoin_node_publishes_a_close_that_it_stood_asi
     assert!(world.is_closed(id));
     world.assert_nothing_wrong_was_sent();
 }
+
+/// The replica whose turn comes first has no Bitcoin node, so the next one waits a turn before it freezes.
+fn is_closed_after_an_update_during_that_turn(keeps_htlc: bool) -> bool {
+    let mut world = World::new();
+    let (id, expiry) = (world.open(), world.height() + 10);
+    let overdue = [crate::budgets::htlc(Offered, 0, 500_000, expiry)];
+    world.update_with(id, 0, 0, crate::budgets::holding(1_000_000, &overdue));
+    world.machine(crate::cheats::in_turn(id)[0]).reaches_chain = false;
+    world.mine(11);
+    world.wait(15_000);
+    world.chain.mine();
+    let has_decided = |world: &World| world.machines.iter().any(|machine| machine.freezes > 0);
+    while !has_decided(&world) {
+        world.step();
+    }
+    world.update_with(id, 0, 0, crate::budgets::holding(1_000_000, &overdue[..keeps_htlc.into()]));
+    world.wait(5_000);
+    world.is_sealed_anywhere(id)
+}
+
+#[test]
+fn a_freeze_is_dropped_if_its_htlc_is_gone_by_its_turn() {
+    assert_eq!([true, false].map(is_closed_after_an_update_during_that_turn), [true, false]);
+}

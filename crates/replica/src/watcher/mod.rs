@@ -142,7 +142,9 @@ fn log(command: &Command) {
     match command {
         Command::Publish(Event::Alarm { text, channel: Some(channel), .. }) => warn!(%channel, "{text}"),
         Command::Publish(Event::Alarm { text, .. }) => warn!("{text}"),
-        Command::Freeze(channel, intent) | Command::FreezeClosed(channel, intent) => {
+        Command::Freeze(channel, intent)
+        | Command::FreezeDue(channel, intent, _)
+        | Command::FreezeClosed(channel, intent) => {
             debug!(%channel, deadline = intent.height(), "freezing unasked")
         }
         _ => {}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use channel::{ChannelName, HistoryRow};
 use consensus::{Action, Replica};
 use quorum::{Address, Condition, History, Image, Message, Time};
-use quorumwatch_claims::{Engine, Report, Task};
+use quorumwatch_claims::{Command, Engine, Report, Task};
 use signer::Signer;
 use simchain::Chain;
 
@@ -48,6 +48,8 @@ pub struct Machine {
     pub node: Ailments,
     pub next_move: Cell<Option<Move>>,
     pub writes: usize,
+    /// How many its engine has asked for.
+    pub freezes: usize,
     pub milestones: Vec<(ChannelName, quorumwatch_claims::Milestone)>,
     /// How long its disk takes over a write.
     pub flush_time: Duration,
@@ -96,6 +98,7 @@ impl Machine {
             node: Ailments::default(),
             next_move: Cell::default(),
             writes: 0,
+            freezes: 0,
             milestones: Vec::new(),
             flush_time: Duration::ZERO,
             flushes: VecDeque::new(),
@@ -170,6 +173,8 @@ impl Machine {
         due.for_each(|(_, report)| engine.finished(now, report));
         engine.tick(now);
         let effects = engine.take_effects();
+        self.freezes +=
+            effects.commands.iter().filter(|command| matches!(command, Command::FreezeDue(..))).count();
         effects.commands.into_iter().for_each(|command| command.apply(replica, now));
         *tasks = effects.tasks;
         self.milestones.extend(effects.milestones);
