@@ -52,6 +52,7 @@ impl Engine {
                 self.tracker.empty_blocks.undo_above(fork);
                 self.tracker.preimage_search.undo_above(fork);
                 self.wallet.undo_above(fork);
+                self.check_spent_coins_again();
                 self.undo_cases_above(fork);
                 self.undo_strays_above(fork);
                 self.doubt_fundings_above(fork);
@@ -61,7 +62,7 @@ impl Engine {
                 if step.block_failure.is_some() {
                     self.wallet.doubt_coins().into_iter().for_each(|coin| self.tracker.ask(coin, None));
                 } else {
-                    self.wallet = Wallet::default();
+                    self.turn_wallet_into_hint();
                 }
                 self.look_up_everything();
                 self.look_up_strays();

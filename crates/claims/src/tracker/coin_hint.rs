@@ -2,8 +2,9 @@
 //!
 //! A hint is a list of outputs, from this replica's last run or from a peer. Only the node's word on each makes it a
 //! coin, so no hint can add to the wallet. The scan goes on all the same, and finds whatever the hints left out.
+//! A list also names coins that were spent lately, since a reorg may bring those back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Script};
@@ -16,6 +17,7 @@ use crate::engine::Engine;
 use crate::gossip::Gossip;
 use crate::node::Node;
 use crate::task::Work;
+use crate::tracker::deadlines::AFTER_REORG;
 
 /// The largest coins, which make a message of 600 KB.
 const MOST_COINS: usize = 16_384;
@@ -28,6 +30,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct CoinHints {
     unchecked: BTreeSet<OutPoint>,
+    /// Those that the node knew as no coin, with the height then.
+    spent: BTreeMap<OutPoint, u32>,
     is_checking: bool,
     check_not_before: Time,
     peers: Asking,
@@ -74,7 +78,12 @@ impl Engine {
     fn largest_coins(&self) -> Option<Vec<Spent>> {
         let mut coins = Vec::from_iter(self.wallet.is_usable().then(|| self.wallet.unspent())?);
         coins.sort_unstable();
-        Some(coins.iter().rev().take(MOST_COINS).map(|coin| (&coin.outpoint).into()).collect())
+        let since = self.tracker.height().saturating_sub(AFTER_REORG);
+        let hinted =
+            self.coin_hints.spent.iter().filter(|(_, height)| **height > since).map(|(coin, _)| *coin);
+        let all =
+            coins.iter().rev().map(|coin| coin.outpoint).chain(self.wallet.spent_above(since)).chain(hinted);
+        Some(all.take(MOST_COINS).map(|coin| (&coin).into()).collect())
     }
 
     fn add_hint(&mut self, hint: &[Spent]) {
@@ -100,7 +109,13 @@ impl Engine {
     pub(super) fn follow_coin_hints(&mut self, era: u64) {
         let (hints, now) = (&mut self.coin_hints, self.now);
         if !self.wallet.wants_scan() {
-            return (hints.unchecked, hints.peers) = Default::default();
+            let unneeded = std::mem::take(&mut hints.unchecked).into_iter();
+            hints.spent.extend(
+                unneeded
+                    .filter(|coin| self.wallet.value_of(*coin).is_none())
+                    .map(|coin| (coin, self.tracker.height())),
+            );
+            return hints.peers = Asking::NotYet;
         }
         let is_time_to_ask = matches!(hints.peers, Asking::At(at) if at <= now);
         match hints.peers {
@@ -119,6 +134,19 @@ impl Engine {
         }
     }
 
+    /// After a reorg, which may undo a spend from before the start.
+    pub(super) fn check_spent_coins_again(&mut self) {
+        self.coin_hints.unchecked.extend(std::mem::take(&mut self.coin_hints.spent).into_keys());
+    }
+
+    /// For when the chain is no longer known to be the one that they were found on.
+    pub(super) fn turn_wallet_into_hint(&mut self) {
+        let wallet = std::mem::take(&mut self.wallet);
+        self.coin_hints
+            .unchecked
+            .extend(wallet.unspent().map(|coin| coin.outpoint).chain(wallet.spent_above(0)));
+    }
+
     /// Blocks have gone by unread, so the peers may know of coins that they have not named.
     pub(super) fn ask_for_coins_again(&mut self) {
         self.coin_hints.peers = Asking::NotYet;
@@ -135,6 +163,9 @@ impl Engine {
                     .add_hinted(&coins, height)
                     .into_iter()
                     .for_each(|coin| self.tracker.ask(coin, None));
+                let spent = hint.into_iter().filter(|coin| self.wallet.value_of(*coin).is_none());
+                hints.spent.retain(|_, then| *then + AFTER_REORG > height);
+                hints.spent.extend(spent.map(|coin| (coin, height)));
             }
             _ => {
                 hints.unchecked.extend(hint);

@@ -78,3 +78,34 @@ fn a_list_of_nothing_that_is_there_makes_no_wallet() {
     world.wait(3000);
     assert!(replicas().all(|replica| wallet(&world, replica).is_none()));
 }
+
+/// Returns the wallet as a replica counts it whose scan has to wait, once the reorg has undone the split.
+fn after_an_undone_split(restarts: usize) -> Option<u64> {
+    let mut world = World::with_wallet(&[200 * COIN]);
+    world.open();
+    world.wait(1000);
+    world.mine(2);
+    assert!(wallet(&world, 0).unwrap() < 200 * COIN);
+    for _ in 0..restarts {
+        let hint = hint_of(&mut world, 0);
+        replicas().for_each(|replica| start_unscanned(&mut world, replica, &hint));
+        world.wait(1000);
+    }
+    world.chain.reorg(2).unwrap();
+    world.wait(3000);
+    wallet(&world, 0)
+}
+
+#[test]
+fn restarted_replicas_find_the_coin_of_a_split_that_a_reorg_undoes() {
+    assert_eq!([1, 2].map(after_an_undone_split), [Some(200 * COIN); 2]);
+}
+
+#[test]
+fn replicas_that_skip_blocks_keep_their_coins_until_the_scan() {
+    let mut world = World::with_wallet(&[COIN; 7]);
+    replicas().for_each(|replica| world.machine(replica).is_scanning = true);
+    world.leap(300);
+    world.wait(3000);
+    assert_eq!(wallet(&world, 0), Some(7 * COIN));
+}
