@@ -150,8 +150,10 @@ fn read_market(node: &dyn Node) -> Result<Market, bitcoind::Error> {
     if !market.has_estimate {
         let (tip, mut medians) = (node.tip()?.height, Vec::new());
         for header in node.mined_headers(tip.saturating_sub(RECENT_BLOCKS as u32 - 1)..=tip)? {
-            let [_, _, median, _, _] = node.block_rates(header.block_hash())?.sat_vb;
-            medians.extend((median > 0).then(|| FeeRate::from_sat_per_vb_u32(median)));
+            // Nodes round down, and a median of 0 is under the floor that follows.
+            let bitcoind::BlockRates { sat_vb: [_, _, median, _, _], weight } =
+                node.block_rates(header.block_hash())?;
+            medians.extend((weight > 0).then(|| FeeRate::from_sat_per_vb_u32(median)));
         }
         let paid = medians.into_iter().min().unwrap_or(FeeRate::ZERO);
         market.estimates = market.estimates.map(|floor| floor.max(paid));

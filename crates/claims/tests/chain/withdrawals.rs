@@ -36,6 +36,22 @@ fn withdraw_too_cheaply(world: &mut World, kept_coins: u64) {
     world.chain.broadcast(&[withdrawal]).unwrap();
 }
 
+/// Nodes round the cheap blocks' medians down to 0.
+#[test]
+fn with_no_estimates_one_dear_block_among_cheap_ones_does_not_set_a_withdrawals_rate() {
+    let mut world = world_that_will_keep(1);
+    world.chain.set_node(0, NodeSettings { estimate_percent: 0, ..NodeSettings::default() });
+    for sat_kwu in [125, 7_500, 125] {
+        world.chain.set_feerate(FeeRate::from_sat_per_kwu(sat_kwu), FeeRate::ZERO);
+        world.chain.mine();
+    }
+    let signer = world.machines[0].signer.clone();
+    let node = SimulatedNode::new(Some(&mut world.chain)).of_replica(0);
+    let coins = node.scan(&[signer.fee_script().into()]).unwrap();
+    let planned = Withdrawal::plan(&node, &signer, &coins, Amount::ZERO, FeeRate::MAX, None).unwrap();
+    assert_eq!(planned.rate, FeeRate::BROADCAST_MIN);
+}
+
 #[test]
 fn the_coins_of_a_claim_are_neither_withdrawn_nor_counted_as_kept() {
     let mut world = World::with_wallet(&[Reserve::COIN_SAT; 10]);
