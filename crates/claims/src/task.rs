@@ -13,7 +13,7 @@ use crate::broadcaster::coins::check_coins;
 use crate::broadcaster::mempool_watch::{Changes, Probe, probe};
 use crate::broadcaster::preimages::{Offered, Reading, read_spenders};
 use crate::broadcaster::send::{Order, Verdict, send};
-use crate::broadcaster::survey::{Survey, survey};
+use crate::broadcaster::survey::{Survey, ToldChild, survey};
 use crate::broadcaster::waiting_closes::{Closes, find_closes};
 use crate::node::Node;
 use crate::plan::block_rates::Paid;
@@ -59,7 +59,7 @@ pub(crate) enum Work {
     Check { era: u64, tips: Vec<Tip>, lead: Option<Lead> },
     LookUp { era: u64, tip: Tip, batch: Batch },
     Identify(Priority, Vec<Unidentified>),
-    Survey(Priority, Vec<Arc<Claim>>, Siblings),
+    Survey(Priority, Vec<Arc<Claim>>, Vec<Option<ToldChild>>, Siblings),
     Send(Priority, Vec<Order>),
     Probe(Vec<(Key, Probe)>),
     ReadSpenders(Vec<Offered>),
@@ -172,9 +172,10 @@ impl Task {
                 });
                 Finding::Identified(priority, identified.collect())
             }
-            Work::Survey(priority, claims, siblings) => {
+            Work::Survey(priority, claims, told, siblings) => {
                 let (market, _) = Market::read_what_there_is(node);
-                let standings = survey(node, signer, &siblings, &claims).map(|survey| (market, survey));
+                let standings =
+                    survey(node, signer, &siblings, &claims, &told).map(|survey| (market, survey));
                 Finding::Surveyed(priority, claims, standings)
             }
             Work::Probe(probes) => Finding::Probed(probe(node, probes)),

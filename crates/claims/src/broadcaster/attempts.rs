@@ -43,7 +43,7 @@ const WILD_FLOOR_PATIENCE: Duration = Duration::from_secs(1);
 /// The others stop waiting for a replica whose surveys and broadcasts have all been out for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 /// The most calls that a survey makes, one after the other.
-const CALLS_IN_A_SURVEY: u32 = 12;
+const CALLS_IN_A_SURVEY: u32 = 13;
 /// Another close in the mempool is left to confirm until our own deadline is this near.
 const RIVAL_PATIENCE: u32 = 1;
 
@@ -145,7 +145,7 @@ impl Attempts {
 impl Engine {
     pub(crate) fn block_passed(&mut self, block: Block) {
         self.judge_block(block);
-        self.attempts.echoes = Echoes::after_block(self.now);
+        (self.peers.block_read, self.attempts.echoes) = (self.now, Echoes::after_block(self.now));
         self.attempts.shared.block_passed(self.tracker.height());
         self.attempts.wants_coin_check |= self.wallet.spent_in_mempool().next().is_some();
         self.attempts.wallet_changed();
@@ -277,7 +277,9 @@ impl Engine {
         if !batch.is_empty() {
             let load = &mut self.attempts.loads[priority];
             (load.claims, load.surveys) = (load.claims + batch.len(), load.surveys + 1);
-            self.start(Work::Survey(priority, batch, self.tracker.siblings.clone()));
+            let told =
+                batch.iter().map(|claim| self.attempts.shared.told_child(claim, &self.wallet)).collect();
+            self.start(Work::Survey(priority, batch, told, self.tracker.siblings.clone()));
         }
         true
     }

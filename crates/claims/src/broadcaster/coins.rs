@@ -72,18 +72,24 @@ impl Engine {
         }
         let ran_short = std::mem::take(&mut self.attempts.ran_short);
         if self.wallet.leaving.take_search(self.now, self.tracker.height(), ran_short) {
-            let held = self.pending.entries.values().flat_map(|entry| &entry.coins);
-            let held: FxHashSet<_> =
-                held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.is_taken(*coin)).collect();
+            let held = self.coins_at_work();
             let coins = self.wallet.unspent().map(|coin| coin.outpoint).filter(|coin| !held.contains(coin));
             self.start(Work::FindLeaving(coins.collect()));
         } else if self.wallet.leaving.take_turn_to_watch(self.now) {
-            let staying = Vec::from_iter(self.wallet.staying());
+            let (staying, held) = (Vec::from_iter(self.wallet.staying()), self.coins_at_work());
             if let Some(likeliest) = first_to_leave(&staying, self.least_reserve_sat()) {
-                let coins = self.wallet.leaving.watch(likeliest, staying.iter().map(|coin| coin.outpoint));
+                let mut coins =
+                    self.wallet.leaving.watch(likeliest, staying.iter().map(|coin| coin.outpoint));
+                coins.retain(|coin| *coin == likeliest || !held.contains(coin));
                 self.start(Work::FindLeaving(coins));
             }
         }
+    }
+
+    /// Each would have a claim read back from the mempool, only to show that it is no withdrawal.
+    fn coins_at_work(&self) -> FxHashSet<OutPoint> {
+        let held = self.pending.entries.values().flat_map(|entry| &entry.coins);
+        held.map(|coin| coin.outpoint).filter(|coin| !self.wallet.is_taken(*coin)).collect()
     }
 
     pub(crate) fn found_leaving(&mut self, coins: Result<Vec<(Txid, OutPoint)>, Error>) {

@@ -11,7 +11,8 @@ use crate::broadcaster::shared::Latest;
 use crate::broadcaster::state::{State, Watch};
 use crate::broadcaster::survey::{Sighting, Standing};
 use crate::plan::bidding::{Bid, Offer};
-use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at};
+use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at, scaled};
+use crate::resolver::budget::less;
 use crate::resolver::claim::Claim;
 
 /// One way to get a claim mined.
@@ -37,6 +38,16 @@ pub(crate) struct Draft {
     pub(super) watch: Watch,
 }
 
+/// It may be a cheat, and getting that mined is worth no more than a penalty's premium unless it has HTLCs of ours.
+fn most_for_their_close(claim: &Claim, bid: Bid, market: &Market) -> Amount {
+    if !claim.stake.contested.is_empty() || market.is_blind() {
+        return Amount::MAX_MONEY;
+    }
+    // Signatures may come out shorter than was allowed for.
+    let rate = scaled(bid.going_rate, 1990).max(scaled(bid.to_beat, 1100));
+    less(fee_at(rate, claim.weight_with(1)), claim.parent.fee)
+}
+
 impl Draft {
     /// The cheaper of replacing what is there, and paying for their commitment.
     pub fn cheapest(entry: &Entry, bid: Bid, sighting: &Sighting, market: &Market, height: u32) -> Self {
@@ -53,8 +64,10 @@ impl Draft {
             watch: Watch { rate: bid.capped_rate(&entry.claim), height, probes: sighting.probes.clone() },
         };
         let Some(theirs) = sighting.theirs else { return replacing };
+        let priced = Arc::new(Claim { parent: theirs.parent, ..Claim::clone(&entry.claim) });
         let anchored = Self {
-            priced: Arc::new(Claim { parent: theirs.parent, ..Claim::clone(&entry.claim) }),
+            bid: Bid { limit: bid.limit.min(most_for_their_close(&priced, bid, market)), ..bid },
+            priced,
             their_anchor: Some(theirs.anchor),
             standing: theirs.standing,
             is_outbidding: false,

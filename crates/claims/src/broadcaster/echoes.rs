@@ -16,13 +16,12 @@ const FIRST_ECHO: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Echoes {
-    pub block_read: Time,
     next: Time,
 }
 
 impl Echoes {
     pub fn after_block(now: Time) -> Self {
-        Self { block_read: now, next: now + FIRST_ECHO }
+        Self { next: now + FIRST_ECHO }
     }
 }
 
@@ -32,7 +31,7 @@ impl Engine {
         if self.now < echoes.next {
             return;
         }
-        echoes.next = self.now + (self.now - echoes.block_read).max(FIRST_ECHO);
+        echoes.next = self.now + (self.now - self.peers.block_read).max(FIRST_ECHO);
         let (height, took) = (self.tracker.height(), self.gauge.block_took(market));
         for entry in
             self.pending.entries.values_mut().filter(|entry| entry.miss.is_some_and(|miss| miss.rate > took))

@@ -107,7 +107,7 @@ impl Pending {
 impl Engine {
     pub(super) fn judge_block(&mut self, block: Block) {
         let (height, asked) = (self.tracker.height(), self.gauge.last_block().map(rounded_up));
-        let relay_time = LONGEST_RELAY.min((self.now - self.attempts.echoes.block_read) / 2);
+        let relay_time = LONGEST_RELAY.min((self.now - self.peers.block_read) / 2);
         let queue = RelayQueue::of(&self.pending);
         for entry in self.pending.entries.values_mut() {
             let latest = self.attempts.shared.latest(&entry.claim, &self.wallet).map(|latest| &*latest);

@@ -75,6 +75,8 @@ pub(crate) fn fingerprint(outpoint: OutPoint) -> u64 {
 
 pub(crate) struct Peers {
     pub me: u8,
+    /// When this replica read the last block.
+    pub block_read: Time,
     peers: [Peer; REPLICAS],
     beat: Option<Time>,
     started: Time,
@@ -84,7 +86,14 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(me: u8, now: Time) -> Self {
-        Self { me, peers: Default::default(), beat: None, started: now, other_able: now }
+        Self {
+            me,
+            block_read: Time::ZERO,
+            peers: Default::default(),
+            beat: None,
+            started: now,
+            other_able: now,
+        }
     }
 
     /// Whether to send a heartbeat now. News does not wait. A yes is taken as done.

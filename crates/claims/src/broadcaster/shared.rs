@@ -12,8 +12,10 @@ use quorum::Time;
 use rustc_hash::FxHashMap;
 use signer::onchain::Payment;
 
+use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::peers::fingerprint;
 use crate::broadcaster::send::Order;
+use crate::broadcaster::survey::ToldChild;
 use crate::engine::Engine;
 use crate::resolver::claim::{Claim, Slot};
 use crate::resolver::wallet::Wallet;
@@ -33,6 +35,8 @@ pub(crate) struct Sent {
     bid_at: u32,
     fee_sat: u64,
     coins: Vec<Spent>,
+    /// The first input of its last transaction, and that one's txid.
+    probe: Option<(Spent, [u8; 32])>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -63,7 +67,7 @@ impl ClaimPrint {
 }
 
 impl Sent {
-    pub fn of(Order { claim, payment, draft, .. }: &Order) -> Self {
+    pub fn of(Order { claim, payment, draft, .. }: &Order, probe: Option<Probe>) -> Self {
         Self {
             channel: claim.key.channel,
             claim: ClaimPrint::of(claim),
@@ -73,6 +77,7 @@ impl Sent {
             bid_at: draft.watch.height,
             fee_sat: payment.fee.to_sat(),
             coins: payment.coins.iter().map(|coin| Spent::from(&coin.outpoint)).collect(),
+            probe: probe.and_then(|probe| Some(((&probe.outpoint).into(), probe.spender?.to_byte_array()))),
         }
     }
 }
@@ -82,6 +87,7 @@ impl Sent {
 pub(crate) struct Latest {
     pub payment: Payment,
     pub their_anchor: Option<OutPoint>,
+    probe: Option<(OutPoint, Txid)>,
     /// This replica's node has had it. If the node lacks it now, it was evicted.
     pub has_arrived: bool,
     /// When this replica first sent it at about this fee, or heard of it.
@@ -119,9 +125,10 @@ impl Shared {
         let earlier = self.latest.get(&(sent.channel, sent.claim));
         let earlier = earlier.filter(|earlier| earlier.payment.fee >= payment.fee - payment.fee / 20);
         let sent_at = earlier.map_or(sent_at, |earlier| earlier.sent_at);
+        let probe = sent.probe.map(|(input, txid)| ((&input).into(), Txid::from_byte_array(txid)));
         self.latest.insert(
             (sent.channel, sent.claim),
-            Latest { payment, their_anchor, has_arrived, sent_at, bid_at: sent.bid_at, height },
+            Latest { payment, their_anchor, probe, has_arrived, sent_at, bid_at: sent.bid_at, height },
         );
     }
 
@@ -131,6 +138,20 @@ impl Shared {
         let is_its_own = |coin| wallet.coin(coin).is_some() && self.users.get(&coin) == Some(&print);
         let latest = self.latest.get_mut(&print)?;
         latest.payment.coins.iter().all(|coin| is_its_own(coin.outpoint)).then_some(latest)
+    }
+
+    /// For a commitment of ours that was last sent with a child.
+    pub fn told_child(&mut self, claim: &Claim, wallet: &Wallet) -> Option<ToldChild> {
+        let latest = self
+            .latest(claim, wallet)
+            .filter(|latest| claim.is_commitment() && latest.their_anchor.is_none())?;
+        let (anchor, txid) =
+            latest.probe.filter(|_| !latest.payment.coins.is_empty() && !claim.is_only_a_child())?;
+        Some(ToldChild {
+            anchor,
+            txid,
+            coins: latest.payment.coins.iter().map(|coin| coin.outpoint).collect(),
+        })
     }
 
     pub fn forget(&mut self, claim: &Claim) {

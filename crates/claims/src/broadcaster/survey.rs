@@ -97,6 +97,13 @@ pub(crate) struct Sighting {
     pub probes: Vec<Probe>,
 }
 
+/// The child of our commitment that some replica has sent. If the mempool has that txid, neither need be read back.
+pub(crate) struct ToldChild {
+    pub anchor: OutPoint,
+    pub txid: Txid,
+    pub coins: Vec<OutPoint>,
+}
+
 pub(crate) struct Survey {
     /// The node's, once the mempool had been read.
     pub tip: Tip,
@@ -179,6 +186,21 @@ impl Sighting {
         self.inputs.extend(ours.input.iter().map(|input| input.previous_output));
     }
 
+    fn as_told(claim: &Claim, told: &ToldChild, [close, child]: [&MempoolEntry; 2]) -> Self {
+        let (&ToldChild { anchor, txid, .. }, mut standing) = (told, Standing::UNPAID);
+        standing.add(child, true);
+        let (fee, weight, funding) = (close.fees.base, Weight::from_wu(close.weight), &claim.outpoints);
+        let (outpoints, inputs) = (funding.clone(), funding.clone());
+        Self {
+            standing,
+            spends: vec![MempoolSpend { txid: anchor.txid, is_ours: true, outpoints, inputs, fee, weight }],
+            ours: Some(TheirCommitment { anchor, parent: Parent { weight, fee }, standing }),
+            inputs: [&[anchor], &told.coins[..]].concat(),
+            probes: vec![Probe { outpoint: anchor, spender: Some(txid) }],
+            ..Self::default()
+        }
+    }
+
     fn of_commitment(signer: &Signer, claim: &Claim, state: &ChannelState, spenders: &Spenders) -> Self {
         let funding = claim.outpoints[0];
         let Some((txid, close, entry)) = spenders.of(funding) else {
@@ -243,12 +265,39 @@ impl Sighting {
     }
 }
 
+/// `told` has a place for each claim.
 pub(crate) fn survey(
     node: &dyn Node,
     signer: &Signer,
     siblings: &Siblings,
     claims: &[Arc<Claim>],
+    told: &[Option<ToldChild>],
 ) -> Result<Survey, Error> {
+    let txids = Vec::from_iter(told.iter().flatten().flat_map(|told| [told.anchor.txid, told.txid]));
+    let entries = if txids.is_empty() { Vec::new() } else { node.mempool_entries(&txids)? };
+    let mut entries = entries.chunks(2);
+    let known = Vec::from_iter(claims.iter().zip(told).map(|(claim, told)| {
+        let told = told.as_ref()?;
+        let [Some(close), Some(child)] = entries.next()? else { return None };
+        Some(Sighting::as_told(claim, told, [close, child]))
+    }));
+    let others = Vec::from_iter(
+        claims.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|(claim, _)| claim),
+    );
+    let mut read =
+        if others.is_empty() { Vec::new() } else { read(node, signer, siblings, &others)? }.into_iter();
+    Ok(Survey {
+        tip: node.tip()?,
+        sightings: known.into_iter().filter_map(|known| known.or_else(|| read.next())).collect(),
+    })
+}
+
+fn read(
+    node: &dyn Node,
+    signer: &Signer,
+    siblings: &Siblings,
+    claims: &[&Arc<Claim>],
+) -> Result<Vec<Sighting>, Error> {
     let mut spenders = Spenders::default();
     let outpoints: Vec<_> = claims.iter().flat_map(|claim| &claim.outpoints).copied().collect();
     spenders.read(node, &outpoints)?;
@@ -274,7 +323,7 @@ pub(crate) fn survey(
             (close.fee + child.fees.base) / (close.weight + Weight::from_wu(child.weight))
         });
     }
-    Ok(Survey { tip: node.tip()?, sightings })
+    Ok(sightings)
 }
 
 /// For a transaction that spends an output of any claim but a commitment.

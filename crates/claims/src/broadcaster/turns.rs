@@ -69,10 +69,13 @@ impl<'a> Turns<'a> {
             // The sender's node may not have seen the rival.
             self.now >= since + PENALTY_PATIENCE * place
         } else {
-            // A slow sender is busy for a long time, and must not be left the last block too.
+            // A slow sender is busy for a long time, and must not be left the last block too. It gets one helper at
+            // once. More would race each other, so they come only if it stays busy.
+            let is_at_work = self.now < self.peers.last_sending(first) + PATIENCE;
+            let is_needed = place == 1 || !is_at_work || self.now >= self.peers.block_read + PATIENCE * place;
             self.now >= since.max(self.peers.last_sending(first)) + PATIENCE * place
                 || blocks_waited > place && self.now >= since + PENALTY_PATIENCE * place
-                || is_last_chance
+                || is_last_chance && is_needed
         };
         is_our_turn && entry.progress.is_ready(self.now)
     }

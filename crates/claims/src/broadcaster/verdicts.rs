@@ -40,7 +40,7 @@ impl Engine {
             match verdicts.next() {
                 Some(verdict @ (Verdict::Accepted(_) | Verdict::Queued)) => {
                     let probe = if let Verdict::Accepted(probe) = verdict { Some(probe) } else { None };
-                    let sent = Sent::of(&order);
+                    let sent = Sent::of(&order, probe);
                     self.attempts.shared.record(
                         &sent,
                         &mut self.wallet,

@@ -34,7 +34,7 @@ pub(crate) struct Competition {
 pub(crate) struct Bid {
     pub rate: FeeRate,
     /// How far announcements between blocks may raise that.
-    echo_rate: FeeRate,
+    pub echo_rate: FeeRate,
     /// What `rate` would be, had no block passed the claim over.
     pub opening_rate: FeeRate,
     /// The market's rate that both rest on.

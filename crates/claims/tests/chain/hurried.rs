@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Transaction};
-use open_bug::expect_failure;
 use quorum::{Condition, replicas};
 use simchain::NodeSettings;
 
@@ -89,7 +88,25 @@ fn replicas_that_can_send_a_third_more_than_blocks_take_have_every_close_in_time
     // Time is simulated, so the processor's work is counted: each commitment and child need be read back only once.
     let read: usize = world.machines.iter().map(|machine| machine.node.copies_read.get()).sum();
     println!("{} packages sent, and {read} transactions read back", world.sent.len());
-    expect_failure!("plans-starve-closes", read, right: 0..=20_000, today: 20_001..=200_000);
+    assert!(read <= 20_000, "{read}");
+}
+
+/// It needs 10 s to get through its fifth, and the second of the two blocks is their last.
+#[test]
+fn a_sender_that_is_getting_on_has_one_helper_in_the_last_block() {
+    let mut world = world_with(4_400, 0);
+    let crowd = world.open_many(2_000);
+    world.machine(0).broadcast_time = Duration::from_secs(2);
+    world.set_fees(50, 10);
+    world.close(&crowd, 2);
+    world.wait(500);
+    world.chain.reorg(0).unwrap();
+    let before = world.sent.len();
+    world.wait(5_000);
+    world.chain.mine();
+    assert!(crowd.iter().all(|id| world.is_closed(*id)));
+    let sent = world.sent.len() - before;
+    assert!(sent <= 2_400, "{sent}");
 }
 
 /// Our close is due, two blocks have left it out, and the peer's revoked commitment then takes its place.
@@ -111,5 +128,5 @@ fn a_child_that_pays_for_a_cheat_bids_at_most_twice_the_market() {
         (0..4).find_map(|vout| world.chain.mempool_spender(OutPoint::new(cheat.compute_txid(), vout)));
     let child = world.chain.mempool_entry(child.unwrap()).unwrap();
     let sat_vb = child.fees.base.to_sat() * 4 / (child.weight + cheat.weight().to_wu());
-    expect_failure!("child-of-a-cheat-pays-over-the-audits-budget", sat_vb, right: 0..=100, today: 101..=210);
+    assert!((80..=100).contains(&sat_vb), "{sat_vb}");
 }
