@@ -21,6 +21,7 @@ pub(crate) mod peers;
 pub(crate) mod pending;
 pub(crate) mod plan;
 pub(crate) mod preimages;
+mod room;
 pub(crate) mod send;
 pub(crate) mod shared;
 mod shares;

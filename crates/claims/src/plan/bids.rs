@@ -8,10 +8,13 @@ use bitcoin::{Amount, FeeRate, Weight};
 
 use crate::plan::bidding::{Allowance, Bid, Competition};
 use crate::plan::market::{Market, fee_at, scaled};
-use crate::plan::price::{BASE_PREMIUM, Cause, Miss, Urgency, insured_rate, ordinary_rate, promised_reach};
+use crate::plan::price::{
+    BASE_PREMIUM, Cause, Miss, PENALTY_PREMIUM, Urgency, insured_rate, ordinary_rate, promised_reach,
+};
+use crate::plan::promise::Promise;
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
-use crate::tracker::deadlines::PENALTY;
+use crate::tracker::deadlines::{PENALTY, RECEIVED_LEAD};
 
 /// A tenth of a block. With more penalties waiting, as when a mass cheat follows an outage, our own bids would make the market.
 const MOST_INSURED: Weight = Weight::from_wu(400_000);
@@ -94,7 +97,7 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     let bid = |place: usize, allowance, competition| {
         Bid::new(ranked[place].claim, market, urgencies[place], allowance, competition)
     };
-    let passable = passable_by_penalties(ranked, &rooms, market, height);
+    let thinnest = thinnest_penalty(ranked, &rooms, market, height);
     let mut ahead: Weight = rooms.iter().sum();
     let (mut bids, mut competitions) = (Vec::with_capacity(ranked.len()), Vec::with_capacity(ranked.len()));
     // From the least urgent up, so that each knows what those behind it offer. Equals do not outbid each other.
@@ -106,10 +109,15 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
         let competition = behind.competition(room.map_or(CROWD, |room| room.max(CROWD)));
         for place in (end - equals.len()..end).rev() {
             let mut alone = bid(place, None, competition);
-            if can_give_way(&ranked[place], &urgencies[place])
-                && passable.is_some_and(|most| alone.rate > most)
+            if let Some(penalty) =
+                thinnest.filter(|penalty| alone.rate > scaled(penalty.rate, 1000 - BASE_PREMIUM))
+                && can_give_way(&ranked[place], &urgencies[place], ahead > penalty.room_before_last_block)
             {
-                alone.set_rate(alone.rate.min(scaled(alone.to_beat, 1000 + BASE_PREMIUM)));
+                let between =
+                    (market.planning_rate().to_sat_per_kwu() + penalty.rate.to_sat_per_kwu()).div_ceil(2);
+                let least =
+                    scaled(alone.to_beat, 1000 + BASE_PREMIUM / 2).min(FeeRate::from_sat_per_kwu(between));
+                alone.set_rate(alone.rate.min(least));
             }
             behind.add(&ranked[place], alone, rooms[place]);
             ahead -= rooms[place];
@@ -151,23 +159,34 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     bids
 }
 
-/// The highest rate that all penalties can outbid, of those that can still be in time and gain by a backlog's restraint.
-fn passable_by_penalties(
-    ranked: &[Bidder],
-    rooms: &[Weight],
-    market: &Market,
-    height: u32,
-) -> Option<FeeRate> {
+/// What the penalties ask of a backlog, as far as they can still be in time and gain by its restraint.
+#[derive(Clone, Copy)]
+struct Thinnest {
+    /// The highest that all of them can pay.
+    rate: FeeRate,
+    /// Before the first last block of those that could not outbid a close.
+    room_before_last_block: Weight,
+}
+
+fn thinnest_penalty(ranked: &[Bidder], rooms: &[Weight], market: &Market, height: u32) -> Option<Thinnest> {
     let penalties = ranked.iter().zip(rooms).take_while(|(bidder, _)| bidder.claim.is_penalty);
     let in_time = penalties.filter(|(bidder, room)| **room > Weight::ZERO && bidder.last_in_time > height);
     let rates =
-        in_time.map(|(Bidder { claim, .. }, _)| scaled(claim.own_means / claim.weight, 1000 - BASE_PREMIUM));
-    rates.filter(|rate| *rate > scaled(market.planning_rate(), 1000 + BASE_PREMIUM)).min()
+        in_time.map(|(bidder, _)| (bidder.claim.own_means / bidder.claim.weight, bidder.last_in_time));
+    let rates = rates.filter(|(rate, _)| *rate > market.planning_rate());
+    let (rate, last) = rates.clone().min()?;
+    let thin = rates.filter(|(rate, _)| *rate < scaled(market.planning_rate(), 1000 + PENALTY_PREMIUM));
+    let last = thin.map(|(_, last)| last).fold(last, u32::min);
+    Some(Thinnest { rate, room_before_last_block: Weight::MAX_BLOCK * u64::from(last - height - 1) })
 }
 
-/// Whether it is part of a backlog, and loses nothing if a rise in fees costs it a block.
-fn can_give_way(Bidder { claim, miss, .. }: &Bidder, urgency: &Urgency) -> bool {
-    claim.is_commitment() && claim.stake.contested.is_empty() && miss.is_none() && urgency.slack > Some(1)
+/// Whether it is a close in a backlog, and loses no money if a rise in fees costs it a block. With none to spare, it gives
+/// way only if it would be `in_last_block` of the penalty.
+fn can_give_way(Bidder { claim, miss, .. }: &Bidder, urgency: &Urgency, in_last_block: bool) -> bool {
+    let is_safe = claim.stake.contested.iter().all(|htlc| htlc.due > urgency.height + RECEIVED_LEAD);
+    let has_time =
+        urgency.slack > Some(1) || in_last_block && urgency.slack.is_some() && urgency.blocks_left > 1;
+    claim.is_commitment() && is_safe && miss.is_none() && has_time
 }
 
 /// Spends what is left of one cheat's budget: on its pins, the cheapest first, and then on insuring its last block.
@@ -260,6 +279,9 @@ fn urgencies(
         *cheats.entry(bidder.claim.key.channel).or_default() += room.to_wu();
     }
     let are_few = cheats.values().sum::<u64>() <= MOST_INSURED.to_wu();
+    let is_hurried = |claim: &Claim| claim.is_commitment() && claim.promise.is_some_and(Promise::is_hurried);
+    let hurried = ranked.iter().zip(rooms).filter(|(bidder, _)| is_hurried(bidder.claim));
+    let are_few_hurried = hurried.map(|(_, room)| *room).sum::<Weight>() <= MOST_INSURED;
     let urgency = |(bidder, slack): (&Bidder, i64)| {
         let &Bidder { claim, waited, miss, holds_others_up, .. } = bidder;
         let is_last_block = blocks_left(bidder) <= 1;
@@ -281,6 +303,7 @@ fn urgencies(
             most_for_one_block: cheat
                 .map_or(FeeRate::MAX, |weight| claim.for_haste / Weight::from_wu(*weight).max(claim.weight)),
             holds_others_up,
+            passes_siblings: are_few_hurried && is_hurried(claim) && (is_last_block || claim.is_rushed),
         }
     };
     ranked.iter().zip(slacks).map(urgency).collect()

@@ -183,18 +183,34 @@ fn a_penalty_that_is_only_just_worth_its_fee_goes_ahead_of_our_closes() {
     }
 }
 
-#[test]
-fn such_a_penalty_goes_ahead_of_closes_that_were_out_before_the_cheat() {
-    let mut world = world_with(4_800, 0);
-    let crowd = world.open_many(2 * OVER_A_BLOCK);
+/// So many closes are ordered before a cheat with 230 HTLCs of about this size. Returns the blocks that those take.
+fn blocks_behind_closes(closes: usize, sat: u64) -> usize {
+    let mut world = world_with(closes + 200, 0);
+    let crowd = world.open_many(closes);
     world.set_fees(120, 1);
     world.close(&crowd, 6);
     world.wait(9000);
-    let targets = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(14_000..14_230)).targets;
-    world.wait(9000);
-    world.chain.mine();
-    let left = targets.iter().filter(|target| !is_taken(&world, target.outpoint)).count();
-    open_bug::expect_failure!("barely-worthwhile-penalty-waits", left, right: 0, today: 1..=230);
+    let targets = closed(&mut world, Close::Revoked, Offered, &Vec::from_iter(sat..sat + 230)).targets;
+    let taken = [(); 5].map(|()| {
+        world.wait(4000);
+        world.chain.mine();
+        targets.iter().all(|target| is_taken(&world, target.outpoint))
+    });
+    assert!(crowd.iter().all(|id| world.is_closed(*id)));
+    1 + taken.iter().take_while(|are_taken| !**are_taken).count()
+}
+
+/// No fee that these outputs can pay gets them ahead of the closes that are out.
+#[test]
+fn such_a_penalty_is_in_time_behind_closes_that_were_out_before_the_cheat() {
+    assert_eq!(blocks_behind_closes(2 * OVER_A_BLOCK, 14_000), 1);
+}
+
+/// The closes have no block to spare, and the smallest output brings 1% more than its input costs.
+#[test]
+fn the_largest_mass_close_leaves_such_a_penalty_its_third_block() {
+    let blocks = blocks_behind_closes(11_500, 12_710);
+    assert!(blocks <= 3, "{blocks}");
 }
 
 #[test]

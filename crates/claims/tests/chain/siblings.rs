@@ -126,6 +126,48 @@ fn two_clusters_close_ten_thousand_channels_in_time_without_outbidding_each_othe
     assert!(close_together(&[5_000; 2], 6) <= 1.7);
 }
 
+/// The other cluster's closes have no block to spare, and so bid more than the usual premium of a last block.
+#[test]
+fn a_few_hurried_closes_pass_a_siblings_mass_close() {
+    let mut fleet = Fleet::new(&[7_000, 40]);
+    fleet.set_rate(0);
+    (0..4).for_each(|_| drop(fleet.chain.mine()));
+    fleet.wait(1_000);
+    fleet.each(|world, closing, _| match closing.len() {
+        40 => closing.chunks(20).zip([2, 3]).for_each(|(some, within)| world.close(some, within)),
+        _ => world.close(closing, 6),
+    });
+    let closed = [(); 3].map(|()| {
+        fleet.wait(3_000);
+        fleet.chain.mine();
+        fleet.each(|world, closing, _| closing.iter().take_while(|id| world.is_closed(**id)).count())[1]
+    });
+    assert!(matches!(closed, [_, 20..=40, 40]), "{closed:?}");
+}
+
+#[test]
+fn claims_that_can_wait_leave_the_blocks_to_a_siblings_closes() {
+    let mut fleet = Fleet::new(&[2_300, 1]);
+    fleet.set_rate(0);
+    (0..4).for_each(|_| drop(fleet.chain.mine()));
+    fleet.wait(1_000);
+    fleet.each(|world, closing, cheated| {
+        if closing.len() == 1 {
+            world.update(cheated, 6, 1_000);
+            world.fulfil(cheated);
+            world.publish(cheated, 3);
+        } else {
+            world.close(closing, 6);
+        }
+    });
+    let sent = [(); 3].map(|()| {
+        fleet.wait(3_000);
+        fleet.chain.mine();
+        fleet.clusters[1].0.sent.len()
+    });
+    assert!(matches!(sent, [0, 0, (1..)]), "{sent:?}");
+}
+
 /// Their penalties fill nearly three blocks, and pay different addresses.
 #[test]
 fn two_clusters_that_are_cheated_at_once_do_not_outbid_each_other() {

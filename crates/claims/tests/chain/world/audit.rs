@@ -63,6 +63,21 @@ impl World {
         (fees, anchors)
     }
 
+    /// What each confirmed child took from the fee wallet, by its parent.
+    pub fn children_sat(&self) -> BTreeMap<Txid, u64> {
+        let confirmed = self.confirmed();
+        let value = |at: OutPoint| {
+            let made = || Some(&confirmed.get(&at.txid)?.output[at.vout as usize]);
+            self.minted.get(&at).or_else(made).map_or(0, |output| output.value.to_sat())
+        };
+        let children = confirmed.values().filter(|one| value(one.input[0].previous_output) == ANCHOR_SAT);
+        let paid = |child: &Transaction| {
+            let coins: u64 = child.input[1..].iter().map(|input| value(input.previous_output)).sum();
+            (child.input[0].previous_output.txid, coins.saturating_sub(child.output[0].value.to_sat()))
+        };
+        children.map(paid).collect()
+    }
+
     /// Whether all that `cheat` paid, anchors aside, has reached the operator, by whatever path.
     pub fn is_punished(&self, cheat: &Transaction) -> bool {
         self.all_reaches_operator(cheat, &self.confirmed())
