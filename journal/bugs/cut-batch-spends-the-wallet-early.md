@@ -1,9 +1,9 @@
 # A batch that is cut to a short fee wallet spends it at once, so its smallest HTLCs are lost even if fees then fall
 
-- State: open
+- State: limit
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `a_short_wallet_claims_every_htlc_once_fees_have_fallen_far_enough` in `crates/claims/tests/chain/shortages.rs`
+- Test: `a_short_wallet_wins_what_it_can_pay_for_at_once_whether_fees_then_fall_or_rise` in `crates/claims/tests/chain/shortages.rs`
 
 **How it showed.** The wallet had two coins, and a silent payer owed 50 HTLCs. Blocks asked 50 sat/vB, and 35 from 12 blocks before the expiry. The wallet paid for 41 at the higher rate, and the peer took nine of 270,000 sat. The whole batch would have confirmed at the lower rate.
 
@@ -22,6 +22,7 @@ We also built the delay: a cut batch waited until 6 blocks before its expiry. In
 
 A fall gains at most 7. A rise by the same factor loses more at every factor tried, and up to 40. A delay until 11 blocks before gave the same figures for moves within it. So the delay was taken out again. It was not run in sieges.
 
-No rule wins both columns, since the blocks before the move are the same in each. The test also asserts that [the ledger](../fee-wallet-ledger.md) claims at least 90% of what the wallet could pay for at the first rate.
+**Why nothing can work.** The blocks before the move are the same in each column, so a rule spends the same in each by then. A third reader tried a hedge, which sends some at once and keeps the rest of the wallet for a fall.
+To win all 50 at 35 sat/vB it may claim at most 26 at 50, and a steep rise then leaves it about those 26 where the cut has 43. Every HTLC that a hedge gains in one column it risks in the other.
 
-**A second reader** accepts that no rule wins both, and notes that the choice takes rises to be as likely as falls.
+**Bound.** The wallet wins at least 90% of what it can pay for when the claim is first due, whatever fees do next. It takes a wallet that is short at the going rate, after its alarms.

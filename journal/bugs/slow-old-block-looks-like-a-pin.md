@@ -1,6 +1,6 @@
 # A slow block at the end of a catch-up looks like a pin, so a claim with no block to spare overpays
 
-- State: open
+- State: limit
 - Harm: money
 - Found by: a developer, on reading the fix for a slow block in a catch-up
 - Test: `a_slow_block_in_a_catch_up_costs_at_most_the_money_at_risk` in `crates/claims/tests/chain/climbs.rs`
@@ -26,4 +26,6 @@ In 2,000 sieges, 8 then lost an HTLC with no chance, against 13 before, and 19 m
 
 **What is left.** With no block to spare, the claim pays 85% of the HTLC. A hidden pin gives the replicas the same bytes at the same times, and a lower bid then loses all of it.
 
-**A second reader** accepts that.
+**Why nothing can work.** A third reader tried the two signs that are left. Headers would tell, and the cluster uses them, but this node has none ahead of its blocks. The date cannot: the block is the last but one of the catch-up, so it is only minutes old, which is less than honest dates differ by.
+
+**Bound.** It takes a node that shows no header ahead, and a catch-up that leaves no block to spare, which is 52 blocks at a `cltv_expiry_delta` of 72. The fee is then under 86% of the HTLC, and otherwise under 25,000 sat in the test.

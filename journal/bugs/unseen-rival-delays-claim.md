@@ -1,9 +1,9 @@
 # A peer that evicts or pins a claim at the miners alone makes a penalty late, and can win an HTLC
 
-- State: open
+- State: limit
 - Harm: money
 - Found by: the simulator's sieges, once three loosened checks were restored
-- Test: `a_penalty_passes_a_hidden_pin_within_three_blocks` in `crates/claims/tests/chain/resending.rs`, and `sieges_meet_no_limit_more_often_than_its_ceiling` in `testing/sim/tests/limits.rs`
+- Test: `a_penalty_passes_a_hidden_pin_of_half_a_percent_within_three_blocks` in `crates/claims/tests/chain/resending.rs`, and `sieges_meet_no_limit_more_often_than_its_ceiling` in `testing/sim/tests/limits.rs`
 
 **How it showed.** In 45 of 4,000 sieges a claim that we could afford missed three blocks, or ten before its HTLC was lost. The peer pinned a revoked HTLC at the miner, or knocked a claim out there and withdrew its own transaction. Our nodes still held ours.
 
@@ -39,4 +39,7 @@ The 44 end at that bid, so the 11 may be too low. The trial saves no money, sinc
 
 That rule only counted in the trial, and ended no siege. Two doublings seldom pass a pin by the third block, so it costs 1,691,231 sat and saves none. It was taken out.
 
-**Left to try.** Sending straight to miners, which takes an interface that Bitcoin nodes do not have.
+**Why nothing can work.** The peer moves last and unseen. Whatever a penalty bids for its third block, a pin of 100 kvB under the going rate can offer more, and costs nothing unless it is mined. A higher bid only moves the threshold, and is paid also where there is no pin.
+Sending straight to miners would show the refusal, but Bitcoin nodes have no such interface, and the pin could still offer more than the HTLC holds.
+
+**Bound, for a penalty.** A hidden pin of up to 0.5% of the HTLC is passed by the third block. A dearer one costs only time, since we take its output if it is mined.

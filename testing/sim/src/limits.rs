@@ -1,4 +1,4 @@
-//! How often the sieges may meet each limit or open bug. No seed fails by one, but a run does if they grow common.
+//! How often the sieges may meet each limit. No seed fails by one, but a run does if they grow common.
 
 /// The name of its file in `journal/bugs/`, and the most of 10,000 sieges that meet it.
 const CEILINGS: [(&str, u32); 4] = [

@@ -67,13 +67,8 @@ impl Record {
         self.violation.borrow_mut().get_or_insert_with(violation);
     }
 
-    /// A breach that the open bug in `journal/bugs/<name>.md` explains. The run goes on, so that it hides no other.
-    pub fn open_bug(&self, name: &'static str, detail: impl fmt::Display) {
-        note!(self, "OPEN BUG [{name}] {detail}");
-        self.hit("bug", name);
-    }
-
-    /// The same for what no node could prevent. See [`crate::ceiling`].
+    /// A breach that no node could prevent, as `journal/bugs/<name>.md` explains. The run goes on, so that it hides no
+    /// other. See [`crate::ceiling`].
     pub fn limit(&self, name: &'static str, detail: impl fmt::Display) {
         note!(self, "LIMIT [{name}] {detail}");
         self.hit("limit", name);

@@ -11,7 +11,7 @@ fn sieges_meet_no_limit_more_often_than_its_ceiling() {
     let mut met = BTreeMap::new();
     for seed in 0..SIEGES {
         for (_, limit) in
-            besiege(seed, false).coverage.into_keys().filter(|name| matches!(name, ("bug" | "limit", _)))
+            besiege(seed, false).coverage.into_keys().filter(|name| matches!(name, ("limit", _)))
         {
             *met.entry(limit).or_insert(0) += 1;
         }
