@@ -113,7 +113,7 @@ impl Engine {
         }
         let height = self.tracker.height();
         let (funded, refusals, need) = (entry.funded, entry.refusals, entry.need(height));
-        let last_in_time = entry.last_in_time(height);
+        let taker = (need, entry.last_in_time(height), claim.key.channel.map(|id| id.node));
         let (mut coins, mut grant, paid) = (entry.coins.clone(), entry.grant, entry.paid);
         let (rate, surplus) = (market.planning_rate(), self.attempts.plan.surplus);
         let draws_on_wallet = claim.takes_coins() || claim.key.channel.is_none();
@@ -148,7 +148,7 @@ impl Engine {
                 // The coin that it was provided with may be free only in this replica's view.
                 let is_as_good = other.grant.reserved == Amount::ZERO && worth_of(&other.coins, rate) <= room;
                 (is_as_good || grant.holding.may_take_from(other.grant.reserved))
-                    && other.gives_way_to((need, last_in_time), fair_price, height)
+                    && other.gives_way_to(taker, fair_price, height)
             };
             if is_climb && dealt.is_empty() && fitting.is_none() && !plan.free_coins.is_empty() {
                 break;

@@ -428,7 +428,10 @@ fn the_intents_of_earlier_formats_keep_their_meaning() {
     assert_eq!(read((false, (1 << 30) + 800)), Intent::unasked(800));
     let undated = read((false, (1 << 31) + 6));
     assert!(!undated.is_dated());
-    assert_eq!(undated.dated(800), Intent::ordered(806));
+    let dated = undated.dated(800);
+    assert!(dated.covers(Intent::ordered(806)) && dated.height() == 806);
+    assert_eq!(dated.shortest_order(), Some(quorum::Order { blocks: 6, since: 800 }));
+    assert_eq!(borsh::from_slice::<Intent>(&borsh::to_vec(&dated).unwrap()).unwrap(), dated);
 }
 
 #[test]
