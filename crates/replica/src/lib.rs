@@ -19,6 +19,7 @@ mod marker;
 pub mod metrics;
 mod moves;
 mod network;
+mod right_of_way;
 mod routes;
 mod server;
 mod settings;

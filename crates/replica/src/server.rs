@@ -174,7 +174,11 @@ impl Server {
         let directory = wire::Directory::of_replica(&config.data, roster, replica.clone());
         let ((oust, ousted), served) = (oneshot::channel(), replica.clone());
         // Among a thousand writers, each of a freeze's round trips would wait for a turn of every one.
-        let io = EventLoop::start("io", async |stopped| _ = stopped.await)?;
+        let right_of_way = workers.right_of_way.clone();
+        let io = EventLoop::start("io", async move |stopped| {
+            tokio::spawn(async move { right_of_way.watch().await });
+            _ = stopped.await
+        })?;
         let writers = io.runtime.clone();
         let peers = EventLoop::start("peers", async move |stopped| {
             let listener = TcpListener::from_std(listener).expect("a new runtime has room for one socket");

@@ -14,6 +14,7 @@ use channel::Cores;
 use crate::{
     Handle, courier,
     lanes::{Lane, Lanes},
+    right_of_way::RightOfWay,
 };
 
 /// On a full machine, heavy work gets about a tenth of the time that anything else does.
@@ -28,6 +29,7 @@ type LaneOf = fn(&Lanes) -> &Lane;
 /// Dropping this discards the waiting jobs and joins the threads.
 pub(crate) struct Workers {
     lanes: Arc<Lanes>,
+    pub right_of_way: Arc<RightOfWay>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -37,7 +39,7 @@ impl Workers {
         let cores = thread::available_parallelism()?.get();
         let count = setting.map_or(cores.clamp(2, 8), |count| count.get().into());
         replica.drive(|machine, _| machine.set_workers(count as u16));
-        let mut workers = Self { lanes, threads: Vec::new() };
+        let mut workers = Self { lanes, right_of_way: RightOfWay::new(count)?.into(), threads: Vec::new() };
         let (courier, thread) = courier::start(replica.clone())?;
         workers.threads.push(thread);
         let crews: [(&str, usize, LaneOf); 4] = [
@@ -48,6 +50,7 @@ impl Workers {
         ];
         for (name, _, lane_of) in crews.into_iter().flat_map(|crew| iter::repeat_n(crew, crew.1)) {
             let (lanes, replica, courier) = (workers.lanes.clone(), replica.clone(), courier.clone());
+            let right_of_way = workers.right_of_way.clone();
             let work = move || {
                 let lane = lane_of(&lanes);
                 let is_light = ptr::eq(lane, &lanes.light);
@@ -57,7 +60,11 @@ impl Workers {
                 }
                 while let Some((queued, job)) = lane.pop() {
                     let (began, request) = (Instant::now(), job.request());
-                    let finished = replica.run(job);
+                    let finished = if is_light && job.is_for_update() {
+                        right_of_way.give(|| replica.run(job))
+                    } else {
+                        replica.run(job)
+                    };
                     let answer = if has_low_priority {
                         courier.send(finished).expect("the courier outlives the workers");
                         None

@@ -1,0 +1,92 @@
+//! Updates' signatures give way while the thread that reads the nodes is behind.
+//!
+//! A node's closes and pings stand in its socket until that thread comes round. With only its fair share of a full
+//! core, a round of a thousand sockets takes so long that the nodes hang up, and their handshakes take the rest.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use crate::workers::lower_priority;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Far more than a round takes on a machine that keeps up, and a small part of what a close may take.
+const LONG_ROUND: Duration = Duration::from_millis(100);
+/// So that giving way does not end just because it has worked.
+const HOLD: Duration = Duration::from_secs(1);
+
+pub(crate) struct RightOfWay {
+    pace: Mutex<Pace>,
+    /// A thread cannot get its priority back, so a worker waits for one of these.
+    low: ThreadPool,
+}
+
+struct Pace {
+    next_look: Instant,
+    behind_until: Instant,
+}
+
+impl Pace {
+    fn is_behind(&self, now: Instant) -> bool {
+        now < self.behind_until || now > self.next_look + LONG_ROUND
+    }
+
+    fn look(&mut self, now: Instant) {
+        if now > std::mem::replace(&mut self.next_look, now + LOOK_EVERY) + LONG_ROUND {
+            self.behind_until = now + HOLD;
+        }
+    }
+}
+
+impl RightOfWay {
+    pub fn new(workers: usize) -> io::Result<Self> {
+        let low = ThreadPoolBuilder::new().num_threads(workers).thread_name(|_| "late-worker".to_owned());
+        let low = low.start_handler(|_| lower_priority()).build().map_err(io::Error::other)?;
+        let now = Instant::now();
+        Ok(Self { pace: Mutex::new(Pace { next_look: now + HOLD, behind_until: now }), low })
+    }
+
+    /// To be run on the thread that reads the nodes, where it waits for its turn like any socket.
+    pub async fn watch(&self) -> ! {
+        loop {
+            self.pace.lock().look(Instant::now());
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// `work` must take no lock that the reading thread needs. With cores to spare, it is as quick either way.
+    pub fn give<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        let is_behind = self.pace.lock().is_behind(Instant::now());
+        if is_behind { self.low.install(work) } else { work() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_round_counts_while_it_lasts_and_for_a_second_after() {
+        let began = Instant::now();
+        let (mut pace, at) =
+            (Pace { next_look: began, behind_until: began }, |ms| began + Duration::from_millis(ms));
+        pace.look(at(90));
+        assert_eq!([200, 300].map(|ms| pace.is_behind(at(ms))), [false, true]);
+        (400..1_500).step_by(50).for_each(|ms| pace.look(at(ms)));
+        assert_eq!([1_350, 1_450].map(|ms| pace.is_behind(at(ms))), [true, false]);
+    }
+
+    #[test]
+    fn work_moves_to_a_low_thread_only_while_the_reader_is_behind() {
+        let (way, hour) = (RightOfWay::new(1).unwrap(), Instant::now() + Duration::from_secs(3600));
+        let is_low = || way.give(|| std::thread::current().name() == Some("late-worker"));
+        way.pace.lock().next_look = hour;
+        assert!(!is_low());
+        way.pace.lock().behind_until = hour;
+        assert!(is_low());
+    }
+}
