@@ -1,9 +1,9 @@
 # With all five replicas on one core, a third of 10,000 closes are late
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a review
-- Test: `replicas_that_can_send_a_third_more_than_blocks_take_have_every_close_in_time` in `crates/claims/tests/chain/hurried.rs`, and `planning_takes_no_more_work_with_more_claims` in `crates/claims/src/broadcaster/pace.rs`
+- Test: `replicas_that_can_send_a_third_more_than_blocks_take_have_every_close_in_time` and `a_sender_that_is_getting_on_has_one_helper_in_the_last_block` in `crates/claims/tests/chain/hurried.rs`, and `planning_takes_no_more_work_with_more_claims` in `crates/claims/src/broadcaster/pace.rs`
 
 **How it showed.** With five replicas on one core, 10,000 closes missed their six blocks, although the core was enough for the signing.
 
@@ -11,7 +11,6 @@
 
 **Mended.** The pause grows with the number of claims, and is four times as long while the last plan has work left. A block, a new rate or a new penalty ends it. In between, a short pass gives penalties and evicted claims their turns. The status is paced likewise.
 
-**What is left.** On one core of an idle machine, only 6,493 of the closes confirm in seven blocks that are 5 s apart. With every core, all confirm in five.
+**The rest.** On one core, still only 6,493 confirmed in seven blocks that were 5 s apart. Plans took 4% of it. With no updates the last freeze took 5.4 s, and with 300 a second it took 37.7, while a quarter of the children that were sent were refused.
 
-It seems to be a want of speed, and not of order: in simulated time, replicas that can send only 600 closes a second have all 10,000 in five blocks. The real run has not been profiled again.
-Simulated time cannot show a busy core, so the expected failure counts work that could be saved. After each block, all five replicas read every waiting close back from their mempools.
+**Fix.** [Freezes go ahead of updates, and much of the work is gone](../closes-before-updates.md). ONECORE

@@ -16,6 +16,10 @@ fn provisioned() -> TempDir {
 
 /// Answers each frame with its own body, or with what is wrong with it.
 async fn echo_server(bundle: &Path) -> HostPort {
+    echo_server_with(bundle, tokio::runtime::Handle::current()).await
+}
+
+async fn echo_server_with(bundle: &Path, writers: tokio::runtime::Handle) -> HostPort {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().into();
     tokio::spawn(accept(
@@ -23,7 +27,7 @@ async fn echo_server(bundle: &Path) -> HostPort {
         Credentials::load(bundle).unwrap(),
         Settings::default(),
         Default::default(),
-        tokio::runtime::Handle::current(),
+        writers,
         async |connection: Connection| {
             let link = connection.link();
             let echo = |frames: &mut Deframer| {
@@ -214,6 +218,34 @@ async fn the_authority_rotates_one_host_at_a_time_with_no_restart() {
     assert!(dial(leaked.path(), 0, &address).await.err().unwrap().is_refusal());
     assert!(!matches!(old_connection.await.unwrap(), LinkError::Silent));
     pinging.await.unwrap();
+}
+
+#[test]
+fn peers_and_operators_are_answered_while_the_writers_thread_stands_still() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (dir, writers, others) = (provisioned(), runtime(), runtime());
+    let mut for_writer = others.block_on(async {
+        let address = echo_server_with(&dir.path().join("replica0"), writers.handle().clone()).await;
+        let ask = async |member: &str| {
+            let credentials = Credentials::load(&dir.path().join(member)).unwrap();
+            let mut dialer = Dialer::new(credentials, 0, address.clone()).to_write(member == "node");
+            let (link, answers, _) = start(dialer.dial().await.unwrap());
+            link.queue(1, &member.to_owned()).unwrap();
+            link.flush();
+            answers
+        };
+        let for_writer = ask("node").await;
+        for member in ["replica1", "operator"] {
+            assert_eq!(ask(member).await.recv().await, Some((1, member.to_owned())));
+        }
+        for_writer
+    });
+    assert!(for_writer.try_recv().is_err());
+    let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    let serving = std::thread::spawn(move || drop(writers.block_on(stopped)));
+    assert_eq!(others.block_on(for_writer.recv()), Some((1, "node".to_owned())));
+    drop(stop);
+    serving.join().unwrap();
 }
 
 /// A server that keeps every connection, however silent.

@@ -1,0 +1,51 @@
+# Closes and penalties ahead of updates
+
+## The problem
+
+A thousand nodes offer 7,000 updates a second for 8 s to replicas with one core each. Amid that, 1,000 channels are closed and 50 are cheated on, with blocks 3 s apart.
+Freezes already went first at the workers. Yet they took up to 37 s, no close confirmed, and up to 41 penalties were late. With 83 nodes, the slowest freeze took 0.3 s.
+
+## The steps
+
+On a calm 32-core EPYC, with each replica pinned to one core:
+
+| build | slowest freeze | closes confirmed | cheats punished, of 50 |
+| --- | --- | --- | --- |
+| 0.6.0, three runs | 36.4 to 36.7 s | none | 30 to 50, in 6 blocks |
+| peers on a thread of their own, three runs | 4.2 to 29.9 s | all, in 2 to 4 blocks | all, in 2 |
+| and signatures give way to reading | FINAL |
+
+**One thread read every socket.** A peer's socket, and the replica's messages to itself, each got one turn among a thousand. A freeze needs four round trips, and each broadcast one more.
+Now the nodes' writers have that thread to themselves.
+
+**That moved the wait to the order itself.** The closes now got their share of the core, and the writers' thread was left a sixth of it. Its round grew past the 2 s at which a node hangs up, and handshakes took another eighth.
+We had expected rival freezes to be the second cause. They need no change once a round trip is short.
+
+On three cores for all five replicas, with 500 nodes and 500 closes:
+
+| trial, each by itself | connections dropped in 14 s |
+| --- | --- |
+| none | 5,190 |
+| writers repeat one duty at a time, and space their pings out | 4,104 |
+| workers always at nice 7 | 34 |
+| **updates' signatures at nice 10, only while a round takes over 100 ms** | 0, and the slowest freeze took 0.6 s |
+
+Workers that are always nice would lose their core while they hold the replica's lock, and would give way to any other program on the host. A worker cannot get its priority back either. So it hands only the computing to a low thread, and only while the reader is behind.
+Pausing the workers would do the same on one core, but would also pause them on many, where that gains nothing.
+
+## Work that need not be done
+
+| change | gain, by itself |
+| --- | --- |
+| The sender tells the others its child's txid, and the watch for withdrawals skips the coins that claims hold | 10,000 closes had over 50,000 transactions read back from the mempool, and now under 20,000. We had blamed the deputies, but 43,690 of them were that watch's |
+| A busy sender gets one helper in a last block, who starts from the far end | Four raced each other for the same claims |
+| [At most 1.9 blocks of closes are out](room-in-blocks.md) | 12,276 packages for 10,000 closes |
+| A close takes no coin from its own node's equal | [4,108 children for 1,200 closes](bugs/close-pays-for-coins-that-are-gone.md), and now under 1,400 |
+| HTLCs with over 162 blocks left are running sums | A short wallet's ledger took 114 ms before each plan with 40,000 channels, and 3.1 s on a starved machine. It now visits only the closing and near ones |
+
+One sum for all distant HTLCs would let a small near one take the last money from a large distant one. So there is one for each node, day and step of a fifth in value over weight, and each competes as its members would. The sums hold weights, so a new rate does not change them.
+
+## What is left
+
+Updates suffer in such a surge, since each writer's retries add to the load. That is the writers' to mend.
+A short wallet with tens of thousands of channels whose HTLCs are all within 162 blocks still has them visited before a plan.

@@ -1,0 +1,30 @@
+# Sending only what the next blocks have room for
+
+## The problem
+
+Every claim went out as soon as it could, and premiums were to put them in order. That fails in three ways, since what is in a mempool cannot be taken back.
+
+- A short wallet has no premium to order by. Our claims with days left took 2.9 million weight units of a mass close's six blocks, which have only half a block to spare, and [549 closes were late](bugs/mass-close-misses-the-sixth-block.md).
+- A penalty that is only just worth its fee cannot pass any close. Behind 11,500 it [took five blocks](bugs/barely-worthwhile-penalty-waits.md).
+- Each block raises the premium, so every waiting close was signed and sent again, although most could not be in the next block.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Ordered closes pay full premiums from the distant HTLCs' loan | Mends the sixth block, and makes 499 closes late in another scene. Dropped |
+| One replica spends the whole wallet | Mends nothing, and loses an HTLC |
+| **Claims with over 72 blocks left wait while closes need the block** | None late. Other claims take 0.3 million units, and 18,111 packages are sent in place of 27,863 |
+| One child for 32 commitments | Would save 19% of the weight, but any one peer could void it. Not built |
+| A fee coin pays for the thin penalty | Turns its gain into a loss, when coins are fewest. Not built |
+| Leave a tenth of each block free | Takes the mass close to 6.1 blocks. Not built |
+| **At most 1.9 blocks of closes are out** | The thin penalty is in time, and no room is lost. With the row above, SIXTH |
+
+Two blocks are what a penalty can wait. They are also what the recommended wallet was sized for, and about what Bitcoin Core relays in a block's time.
+
+The cost is slack: replicas that all stall for over a block's time now leave the second block after it short, where the usual wallet had three blocks out.
+
+## Wrong guesses
+
+- The closes that give way first bid 2% over the going rate, as before. A penalty that cannot pass the older, dearer ones bids those same 2%, and lost the tie. They now bid 1%.
+- Counting each sibling as having our backlog, as the premiums do, would let one large cluster among twelve send only a sixth of a block. So the limit of 1.9 blocks counts our own closes alone.
