@@ -13,7 +13,6 @@ On a calm 32-core EPYC, with each replica pinned to one core:
 | --- | --- | --- | --- |
 | 0.6.0, three runs | 36.4 to 36.7 s | none | 30 to 50, in 6 blocks |
 | peers on a thread of their own, three runs | 4.2 to 29.9 s | all, in 2 to 4 blocks | all, in 2 |
-| and signatures give way to reading | FINAL |
 
 **One thread read every socket.** A peer's socket, and the replica's messages to itself, each got one turn among a thousand. A freeze needs four round trips, and each broadcast one more.
 Now the nodes' writers have that thread to themselves.

@@ -13,4 +13,4 @@
 
 **The rest.** On one core, still only 6,493 confirmed in seven blocks that were 5 s apart. Plans took 4% of it. With no updates the last freeze took 5.4 s, and with 300 a second it took 37.7, while a quarter of the children that were sent were refused.
 
-**Fix.** [Freezes go ahead of updates, and much of the work is gone](../closes-before-updates.md). ONECORE
+**Fix.** [Freezes go ahead of updates, and much of the work is gone](../closes-before-updates.md).
