@@ -14,3 +14,5 @@ A stated offer counts only if the peer's commitment lists it, and only ever adds
 
 The connectors were to state their offers too. But both ask about each HTLC before it is offered, and no step of theirs is refused for its forwards, so the writer would read nothing. LDK's signer could not know them either.
 They state the highest dust limit that they accept.
+
+Core Lightning has a hook for a peer's `open_channel`, and none for its `accept_channel`. So `openingd` has a tap too, which turns one with too high a dust limit into an `error`. A channel's first connection then passes the signer twice.

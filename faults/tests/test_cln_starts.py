@@ -45,7 +45,7 @@ def test_each_refusal_names_its_cause(cleanup: ExitStack) -> None:
 
     (folder / "stock").unlink()
     (folder / "stock").mkdir()
-    for daemon in ("hsmd", "channeld", "onchaind"):
+    for daemon in ("hsmd", "channeld", "onchaind", "openingd"):
         (folder / "stock" / f"lightning_{daemon}").write_text("#!/bin/sh\necho v26.06.6\n")
         (folder / "stock" / f"lightning_{daemon}").chmod(0o755)
     refuses("Core Lightning v26.06.6 is untested")

@@ -10,6 +10,7 @@ fn main() -> ExitCode {
         Some(Daemon::Hsmd) => signer::run(),
         Some(Daemon::Channeld) => tap::channeld(),
         Some(Daemon::Onchaind) => tap::onchaind(),
+        Some(Daemon::Openingd) => tap::openingd(),
         // lightningd follows the link of a plugin before it starts one.
         None if std::env::var_os("LIGHTNINGD_PLUGIN").is_some() => plugin::run(),
         None => commands::run(),

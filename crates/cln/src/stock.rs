@@ -18,16 +18,18 @@ pub enum Daemon {
     Hsmd,
     Channeld,
     Onchaind,
+    Openingd,
 }
 
 impl Daemon {
-    pub const ALL: [Self; 3] = [Self::Hsmd, Self::Channeld, Self::Onchaind];
+    pub const ALL: [Self; 4] = [Self::Hsmd, Self::Channeld, Self::Onchaind, Self::Openingd];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Hsmd => "hsmd",
             Self::Channeld => "channeld",
             Self::Onchaind => "onchaind",
+            Self::Openingd => "openingd",
         }
     }
 

@@ -26,6 +26,11 @@ pub fn onchaind() -> Result<()> {
     run(Daemon::Onchaind, hsm::TAP_ONCHAIND, inherited(3)?, &mut [inherited(0)?])
 }
 
+/// Taps the socket to the peer.
+pub fn openingd() -> Result<()> {
+    run(Daemon::Openingd, hsm::TAP_OPENINGD, inherited(4)?, &mut [inherited(3)?])
+}
+
 fn run(daemon: Daemon, greeting: u16, signer: OwnedFd, tapped: &mut [OwnedFd]) -> Result<()> {
     let mut signer = UnixStream::from(signer);
     signer.write_all(&socket::framed(&greeting.to_be_bytes()))?;

@@ -9,6 +9,7 @@ use channel::{
 use super::{Reader, message, peer};
 
 /// The connector's own two. Each tapped socket follows as two descriptors: the outer end, and one to the daemon.
+pub const TAP_OPENINGD: u16 = 0xfffc;
 pub const TAP_CHANNELD: u16 = 0xfffd;
 pub const TAP_ONCHAIND: u16 = 0xfffe;
 
@@ -75,6 +76,7 @@ pub struct Client {
 pub enum Request {
     TapChanneld,
     TapOnchaind,
+    TapOpeningd,
     Setup(Box<Setup>),
     Point(u64),
     Validate(Proposal, CommitmentSignatures),
@@ -150,6 +152,7 @@ impl Request {
         Some(match r.u16()? {
             TAP_CHANNELD => Self::TapChanneld,
             TAP_ONCHAIND => Self::TapOnchaind,
+            TAP_OPENINGD => Self::TapOpeningd,
             31 => Self::Setup(Box::new(setup(r)?)),
             18 => Self::Point(r.u64()?),
             35 => Self::Validate(

@@ -66,6 +66,12 @@ impl FromPeer {
     }
 }
 
+/// The temporary channel id and the dust limit of an `accept_channel`.
+pub fn accepted_dust_limit(bytes: &[u8]) -> Option<(BoltId, u64)> {
+    let r = &mut Reader(bytes);
+    (r.u16()? == 33).then(|| Some((BoltId(r.array()?), r.u64()?)))?
+}
+
 pub fn is_commitment(bytes: &[u8]) -> bool {
     Reader(bytes).u16() == Some(132)
 }

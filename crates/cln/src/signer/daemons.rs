@@ -10,7 +10,7 @@ use super::{
     channel::Channel,
     channeld,
     node::{Node, Slot},
-    onchaind,
+    onchaind, openingd,
 };
 use crate::{
     protocol::hsm::{Client, Request, reply},
@@ -63,6 +63,11 @@ async fn answer_all(
             (Request::TapOnchaind, _) => {
                 let Some(master) = tapped(daemon).await else { break };
                 tokio::spawn(onchaind::relay(node, node.in_row(client.dbid), master));
+                continue;
+            }
+            (Request::TapOpeningd, _) => {
+                let Some(peer) = tapped(daemon).await else { break };
+                tokio::spawn(openingd::relay(peer));
                 continue;
             }
             (Request::Revoke(number), None) => {

@@ -15,6 +15,7 @@ mod lightningd;
 mod log;
 mod node;
 mod onchaind;
+mod openingd;
 mod openings;
 mod payments;
 mod preimages;

@@ -180,9 +180,8 @@ impl Node {
             (*error == Error::Refused(Refusal::DisksFull) || step.counterparty.is_some())
                 && (channel.stage() >= Stage::Closing || !self.level.initialized())
         };
-        // The hook for a peer's channel accepts no more.
-        let counterparty_dust_limit_sat =
-            (!channel.params.holder_is_funder).then_some(policy::FeeRoom::MOST_DUST_LIMIT_SAT);
+        // The hook and the tap of `openingd` accept no more.
+        let counterparty_dust_limit_sat = Some(policy::FeeRoom::MOST_DUST_LIMIT_SAT);
         let statement = || client::Statement { counterparty_dust_limit_sat, ..Default::default() };
         match self
             .insist_but_for(is_in_the_way, |writer| writer.update_with(channel.id, step.clone(), statement()))

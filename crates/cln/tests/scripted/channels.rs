@@ -294,6 +294,15 @@ impl Node {
         Ok(heard == init)
     }
 
+    /// Returns its socket to the signer, and that to the peer.
+    pub fn openingd(&mut self) -> Result<(Wire, Tapped)> {
+        let dbid = self.next_dbid();
+        let signer = self.client(dbid, CHANNELD)?;
+        signer.send(message(hsm::TAP_OPENINGD, &[]));
+        let peer = Tapped::new(&signer)?;
+        Ok((signer, peer))
+    }
+
     pub fn channeld(&mut self, dbid: u64) -> &mut Channeld {
         self.daemons.get_mut(&dbid).expect("the peer is connected")
     }

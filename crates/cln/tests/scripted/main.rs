@@ -136,6 +136,7 @@ fn main() -> Result<()> {
         unguarded::offers_go_by_the_age_of_the_nodes_tip_beside_a_cluster_without_the_chain,
         unguarded::a_forward_that_went_out_once_is_not_repeated_when_it_is_stale,
         unguarded::a_saved_forward_is_sent_again_in_an_outage,
+        terms::a_peer_with_a_high_dust_limit_gets_no_channel_from_the_node,
         terms::the_cap_lowers_no_rate_to_under_the_floor,
         terms::a_rate_follows_a_spike_as_far_as_the_fee_limit_allows,
         terms::a_peer_can_fill_its_slots_at_the_opening_rate,

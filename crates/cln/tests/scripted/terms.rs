@@ -127,3 +127,16 @@ pub fn a_close_that_is_refused_again_and_again_is_forced(node: &mut Node) -> Res
     ensure!(node.await_freeze(dbid).is_ok(), "the node hangs up on the peer for ever");
     Ok(())
 }
+
+pub fn a_peer_with_a_high_dust_limit_gets_no_channel_from_the_node(node: &mut Node) -> Result<()> {
+    let [] = node.start_with()?;
+    let (_signer, mut peer) = node.openingd()?;
+    let accept = |sat: u64| message(33, &[&[5; 32], &sat.to_be_bytes(), b"its other terms"]);
+    ensure!(peer.tell(accept(1_075))? == accept(1_075));
+    let error = peer.tell(accept(1_076))?;
+    ensure!(error.starts_with(&message(17, &[&[5; 32]])) && peer.outer.hear()? == error);
+    ensure!(String::from_utf8_lossy(&error).contains("dust_limit_satoshis must be at most 1075"));
+    peer.daemon.send(message(34, &[]));
+    ensure!(peer.outer.hear()? == message(34, &[]));
+    Ok(())
+}
