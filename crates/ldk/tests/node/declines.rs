@@ -163,8 +163,8 @@ pub fn forwards_onto_an_adopted_channel_count_against_the_wallet(cluster: &Arc<C
     })?;
     let guarded = world.a.manager.list_channels().into_iter().find(|it| it.channel_id != adopted.ab.id);
     let path = Path { ab: Hop::of(&guarded.context("A has no new channel")?)?, bc: adopted.bc };
-    // The wallet is then worth 11,400,000 sat, and a claim takes over 500,000 and half as much again to spare.
-    cluster.chain().set_feerate(FeeRate::from_sat_per_vb_u32(2_000), FeeRate::from_sat_per_vb_u32(1))?;
+    // At the insured 1,950 sat/vB the wallet is worth 12,000,000 sat, and a claim takes over 500,000.
+    cluster.chain().set_feerate(FeeRate::from_sat_per_vb_u32(1_300), FeeRate::from_sat_per_vb_u32(1))?;
     world.mine(3)?;
     for _ in 0..6 {
         let few = (0..3).map(|_| payments::send(&world, &path, 500_000)).collect::<Result<Vec<_>>>()?;
