@@ -177,6 +177,12 @@ impl Engine {
         }
         let mut entries = self.pending.of_channel(id);
         let Some(entry) = entries.find(|entry| ClaimPrint::of(&entry.claim) == sent.claim) else { return };
+        // Its coin comes from a block that we have yet to read, which must not seem to have passed it over.
+        if sent.bid_at > self.tracker.height()
+            && sent.coins.iter().any(|coin| self.wallet.coin(coin.into()).is_none())
+        {
+            return;
+        }
         let fee = Amount::from_sat(sent.fee_sat).min(Amount::MAX_MONEY) + entry.claim.parent.fee;
         entry.rate_offered = entry.rate_offered.max(Some(fee / entry.claim.weight_with(sent.coins.len())));
         // Should the sender fail, its coins pass to the others, who must not take these for free.

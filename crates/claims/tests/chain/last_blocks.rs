@@ -142,6 +142,11 @@ fn lost_on_slow_replicas(seed: u64, outage: Outage) -> usize {
 }
 
 #[test]
+fn a_replica_that_hears_of_a_child_before_the_split_of_its_coin_does_not_double_it() {
+    assert_eq!([8, 26, 31].map(|seed| lost_on_slow_replicas(seed, BeforeTheHtlcs)), [0; 3]);
+}
+
+#[test]
 #[ignore = "a measurement that takes minutes"]
 fn what_slow_replicas_lose_of_one_coin() {
     seeds().for_each(|seed| println!("seed {seed} lost {}", lost_on_slow_replicas(seed, Outage::chosen())));
