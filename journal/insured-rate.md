@@ -82,3 +82,29 @@ Admission could also ask that an HTLC be worth its commitment with every slot fu
 
 `crates/claims/tests/chain/insured.rs` fills a drawn wallet with payments and forwards until admission declines, silences every peer, and raises fees, most often to exactly the insured rate. Three in ten also have an outage that leaves two to five blocks.
 The first thousand lost one HTLC. A close that only our balance paid for was not counted when premiums were sized, so three closes bid 1.7 times the rate and left their claims five crumbs.
+
+## A short wallet
+
+Above the insured rate a wallet can still be short, and [kept as little as 81%](bugs/short-wallet-keeps-under-nine-tenths.md) of the best choice. Each row adds to the one before, over the same drawn scenes under flat fees.
+
+| change | scenes | mean | under 90% |
+| --- | --- | --- | --- |
+| none | 39 | 96% | 4 |
+| the exact choice for up to 16 channels, at a margin of 3% or 1% | 149 | 97.0% | 5 |
+| no split against a pin | 149 | 97.8% | 3 |
+| a margin of 0.5%, a judge that pays it too, and the heir below | 297 | 98.2% | 1 |
+
+One of the three was our own doing. The part that replaces a batch was looked for by its first output, so a batch that had grown by a smaller HTLC lost its coins, and half of the optimum.
+No margin above zero can keep 90% against a judge that pays none, since one HTLC may fit the wallet only by less.
+
+## One planner: only a sketch so far
+
+The ledger, the grants, the rehearsal, the holdings and the shares each predict the next, and the sender then picks the coin again. One function could choose the HTLCs, and schedule them by deadline against real coins and block space.
+A sketch of 361 lines did that under flat fees, with no mempool, rivals, timeouts or replicas, and with all claims by preimage in one transaction.
+
+| scenes, bidding 0.5% over | mean of the optimum | under 90% |
+| --- | --- | --- |
+| 1,990 short wallets | 99.9% | 3 |
+| 1,930 of the last blocks, against a brute-force upper bound | 99.0% | 43 |
+
+It planned 10,000 closes in 34 ms. Its choice is now in the ledger, as `plan/ledger/rations/exact.rs`. Its schedule has not been built into the engine, so it has neither won nor lost, and `plan/rehearsal.rs`, `broadcaster/dues.rs` and `broadcaster/last_blocks.rs` remain.

@@ -418,9 +418,10 @@ impl Engine {
     /// Brings the claim's entry up to date with the mempool.
     fn take_sighting(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
         let split = self.pending.split().map(|split| (split.outpoints.clone(), split.weight));
-        let heir = claim.key.channel.and_then(|id| {
-            let parts =
-                self.pending.of_channel(id).filter(|part| sighting.inputs.contains(&part.claim.outpoints[0]));
+        let heir = claim.key.channel.filter(|_| claim.takes_coins()).and_then(|id| {
+            let is_part =
+                |part: &&mut Entry| part.claim.outpoints.iter().any(|at| sighting.inputs.contains(at));
+            let parts = self.pending.of_channel(id).filter(is_part);
             parts.max_by_key(|part| (part.funded, part.claim.stake.value())).map(|part| part.claim.key)
         });
         let entry = self.pending.current(claim)?;

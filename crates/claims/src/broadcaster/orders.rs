@@ -196,6 +196,11 @@ impl Engine {
                 break;
             }
             is_short = false;
+            // Its limit allows for one coin, and may be no more than the going rate takes with that.
+            if claim.is_for_htlcs() && coins.len() > 1 {
+                let (going, weight) = (draft.bid.going_rate, claim.weight_with(coins.len()));
+                draft.bid.limit = draft.bid.limit.max(claim.stake.if_gainful(going, weight));
+            }
         }
 
         self.attempts.ran_short |= is_short && funded && self.wallet.spent_in_mempool().next().is_some();

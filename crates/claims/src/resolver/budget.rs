@@ -180,15 +180,14 @@ impl Stake {
             let with_all_coins = fee_with_further_coins(bid, weight).min(for_htlcs);
             return for_bid.min(self.balance / 2 + for_htlcs).max(with_all_coins).max(promised);
         }
-        // What the commitment cost is spent either way, so it is no reason to leave an HTLC that still brings more
-        // than it takes. It only uses up the premium.
+        for_bid.min(self.for_outbidding(u32::MAX, going_rate)).max(self.if_gainful(going_rate, weight))
+    }
+
+    /// What the going rate takes, or nothing if that leaves no gain. What the commitment cost is spent either way, so it
+    /// is no reason to leave an HTLC that still brings more than it takes. It only uses up the premium.
+    pub fn if_gainful(&self, going_rate: FeeRate, weight: Weight) -> Amount {
         let bare = just_above(going_rate, weight);
-        let is_gainful = bare + self.later_fees(going_rate) <= self.contested_value();
-        for_bid.min(self.for_outbidding(u32::MAX, going_rate)).max(if is_gainful {
-            bare
-        } else {
-            Amount::ZERO
-        })
+        if bare + self.later_fees(going_rate) <= self.contested_value() { bare } else { Amount::ZERO }
     }
 
     /// The most that it pays beyond the going rate, to replace a rival or after blocks have passed it over.

@@ -8,14 +8,18 @@ use rand_chacha::ChaCha8Rng;
 use simchain::Chain;
 
 use crate::budgets::{holding, htlc, preimage};
+use crate::last_blocks::seeds;
 use crate::mempool::is_taken;
 use crate::world::World;
 
-// The least that BOLT 3's transactions take, with one fee coin each.
-const CLOSE_VB: u64 = 458;
+// By BOLT 3, with one fee coin each. A fee is fixed before its signatures are made, so those count at their longest.
+const CLOSE_VB: u64 = 461;
+const CHILD_VB: u64 = 180;
 const OUTPUT_VB: u64 = 43;
-const OVERHEAD_VB: u64 = 110;
-const CLAIM_VB: u64 = 165;
+const OVERHEAD_VB: u64 = 112;
+const CLAIM_VB: u64 = 166;
+/// The last transaction's change must relay.
+const CHANGE_SAT: u64 = 330;
 const COIN_VB: u64 = 68;
 
 /// A channel whose silent peer owes us HTLCs, dearest first.
@@ -38,10 +42,11 @@ impl Debt {
         Self { sats, blocks_left: dice.random_range(20..40) }
     }
 
-    /// Its commitment pays 2.5 sat/vB itself.
+    /// The going rate itself loses the tie, so this pays 0.5% more. Its commitment pays 2.5 sat/vB itself.
     fn cost_sat(&self, claims: usize, sat_vb: u64) -> u64 {
         let close_vb = CLOSE_VB + OUTPUT_VB * self.sats.len() as u64;
-        (close_vb + OVERHEAD_VB + CLAIM_VB * claims as u64) * sat_vb - close_vb * 5 / 2
+        (close_vb + OVERHEAD_VB + CLAIM_VB * claims as u64) * sat_vb * 1005 / 1000
+            - (close_vb - CHILD_VB) * 5 / 2
     }
 }
 
@@ -50,7 +55,9 @@ impl Scene {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let debts = Vec::from_iter((0..dice.random_range(2..12)).map(|_| Debt::draw(&mut dice)));
         let sat_vb = dice.random_range(20..100);
-        let need_sat: u64 = debts.iter().map(|debt| debt.cost_sat(debt.sats.len(), sat_vb)).sum();
+        // At the smallest sizes, with the commitment's own fee taken off.
+        let least_sat = |count: u64| (568 + 208 * count) * sat_vb - (458 + OUTPUT_VB * count) * 5 / 2;
+        let need_sat: u64 = debts.iter().map(|debt| least_sat(debt.sats.len() as u64)).sum();
         Self { debts, sat_vb, wallet_sat: need_sat * dice.random_range(20..90) / 100 }
     }
 
@@ -65,7 +72,7 @@ impl Scene {
                 let gain = debt.sats[..claims].iter().sum::<u64>() as i64 - cost as i64;
                 choices.extend(before.iter().map(|choice| (choice.0 + cost, choice.1 + gain)));
             }
-            choices.retain(|(cost, _)| *cost <= self.wallet_sat);
+            choices.retain(|(cost, _)| *cost + CHANGE_SAT <= self.wallet_sat);
             choices.sort_by_key(|(cost, gain)| (*cost, -gain));
             choices.dedup_by(|dearer, cheaper| dearer.1 <= cheaper.1);
         }
@@ -107,9 +114,9 @@ impl Scene {
 }
 
 /// Returns the percentage that the worst scene keeps.
-fn judge(seeds: u64) -> u64 {
+fn judge(count: u64) -> u64 {
     let scenes =
-        (0..seeds).map(|seed| (seed, Scene::draw(seed))).filter(|(_, scene)| scene.optimum_sat() > 0);
+        (0..count).map(|seed| (seed, Scene::draw(seed))).filter(|(_, scene)| scene.optimum_sat() > 0);
     let mut parts = Vec::from_iter(
         scenes.map(|(seed, scene)| (scene.kept_sat() as f64 / scene.optimum_sat() as f64, seed)),
     );
@@ -126,11 +133,39 @@ fn judge(seeds: u64) -> u64 {
 
 #[test]
 fn a_short_wallet_keeps_95_percent_of_the_optimum_under_flat_fees() {
-    open_bug::expect_failure!("short-wallet-keeps-under-nine-tenths", judge(40), right: 90.., today: 78..90);
+    assert!(judge(40) >= 90);
+}
+
+/// Its first output is new, and the coins must still pass to it.
+#[test]
+fn a_batch_that_grows_keeps_the_coins_that_it_went_out_with() {
+    let scene = Scene::draw(138);
+    assert!(scene.kept_sat() * 10 >= scene.optimum_sat() * 9);
+}
+
+#[test]
+fn a_batch_that_only_just_gains_pays_for_a_second_coin() {
+    assert!(Scene::draw(258).kept_sat() > 0);
 }
 
 #[test]
 #[ignore = "a measurement that takes minutes"]
 fn the_same_over_many_scenes() {
     judge(300);
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn what_each_short_wallet_keeps() {
+    for (seed, scene) in
+        seeds().map(|seed| (seed, Scene::draw(seed))).filter(|(_, scene)| scene.optimum_sat() > 0)
+    {
+        let part = scene.kept_sat() as f64 / scene.optimum_sat() as f64;
+        println!(
+            "seed {seed} keeps {part:.3} of {} with {} at {}",
+            scene.optimum_sat(),
+            scene.wallet_sat,
+            scene.sat_vb
+        );
+    }
 }

@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use simchain::NodeSettings;
+use writer::Operation;
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::large_coins::{Debts, world_at};
@@ -209,6 +210,22 @@ fn lost_if_admitted(seed: u64, before_forwarding: fn(&mut World)) -> usize {
 
 /// Whether a large HTLC is lost after a rise has priced out the claims that hold a small wallet's coins.
 fn lost_behind_priced_out_claims(seed: u64) -> usize {
+    let mut world = with_priced_out_claims(seed);
+    let lost = 1 - Debts::new(&mut world, 1, 2_000_000, 14).won(&mut world);
+    world.trace();
+    lost
+}
+
+/// The same if the node asks first. Those claims may have offered so much that the rest cannot pay for it.
+fn lost_if_admitted_behind_priced_out_claims(seed: u64) -> Option<usize> {
+    let mut world = with_priced_out_claims(seed);
+    world.promise_closes(0);
+    world.wait(1_000);
+    world.run(Operation::MaySettle(vec![world.htlc(Received, 0, 2_000_000, 14)])).ok()?;
+    Some(1 - Debts::new(&mut world, 1, 2_000_000, 14).won(&mut world))
+}
+
+fn with_priced_out_claims(seed: u64) -> World {
     let dice = &mut ChaCha8Rng::seed_from_u64(seed);
     let mut coins = Vec::from_iter((0..dice.random_range(1..6)).map(|_| dice.random_range(250_000..700_000)));
     coins.extend(dice.random_bool(0.5).then(|| dice.random_range(14_000..40_000)));
@@ -229,13 +246,19 @@ fn lost_behind_priced_out_claims(seed: u64) -> usize {
     world.wait(8_000);
     world.set_fees(150, 1);
     world.mine_slowly_to(world.height() + dice.random_range(0..4));
-    let debts = Debts::new(&mut world, 1, 2_000_000, 14);
-    1 - debts.won(&mut world)
+    world
 }
 
 #[test]
 fn claims_that_are_priced_out_give_their_coins_up_to_a_large_htlc() {
-    assert_eq!(losses(0..10, lost_behind_priced_out_claims), []);
+    assert_eq!(losses((0..10).chain([353]), lost_behind_priced_out_claims), []);
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn what_is_lost_behind_priced_out_claims() {
+    crate::last_blocks::seeds()
+        .for_each(|seed| println!("seed {seed} lost {:?}", lost_if_admitted_behind_priced_out_claims(seed)));
 }
 
 /// Each seed that loses HTLCs, with their number.

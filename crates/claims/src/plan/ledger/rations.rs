@@ -1,5 +1,7 @@
 //! What each channel is given of a wallet that has enough for all, or too little.
 
+mod exact;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +21,8 @@ const MARGIN_DISCOUNT: u64 = 4;
 const HALF_WEIGHT_BLOCKS: u64 = 144;
 /// So many of the channels that a plan leaves out are each tried in first place.
 const SECOND_THOUGHTS: usize = 4;
+/// It wins the tie, and leaves no room for a replacement.
+const THIN_THOUSANDTHS: u64 = 1005;
 /// A plan gives way to one that saves a twentieth more.
 const WORTH_A_CHANGE: u64 = 20;
 
@@ -265,6 +269,19 @@ pub(super) fn ration(
         let other = plan(its_own.chunk_by(|one, next| one.merit == next.merit).next().unwrap_or_default());
         if other.saved > best.saved.saturating_add(best.saved / WORTH_A_CHANGE) {
             best = other;
+        }
+    }
+    // The exact choice knows nothing of other nodes, distant HTLCs or incoming closes.
+    if parts.len() == 1 && lots.is_empty() && steps.iter().all(|step| step.htlc.is_some()) {
+        let thin = Prices { sat_per_kwu: (rates.least.sat_per_kwu * THIN_THOUSANDTHS).div_ceil(1000) };
+        for (prices, worth_a_change) in
+            [(rates.least.times_percent(BARE_PERCENT), 50), (thin, WORTH_A_CHANGE)]
+        {
+            let accounts = accounts.iter().map(|(_, account)| account);
+            let other = plan(&exact::best_steps(accounts, supply_sat, [rates.least, prices], height));
+            if other.saved > best.saved.saturating_add(best.saved / worth_a_change) {
+                best = other;
+            }
         }
     }
     let only_incoming = best.accounts.iter().filter(|(_, account)| account.htlcs.is_empty());
