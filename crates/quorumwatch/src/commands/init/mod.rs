@@ -223,7 +223,7 @@ pub(super) fn print_fee_wallet(
         count(reserve.coins as u64, "coin")
     )?;
     let (closes, rate) = (layout.mass_close.closes(channels.into()), layout.mass_close.feerate_sat_vb);
-    say!("That covers {} at {rate} sat/vB, beside about 1,000 pending forwards.", count(closes, "close"))?;
+    say!("That covers {} at {rate} sat/vB, beside about 250 pending forwards.", count(closes, "close"))?;
     Ok(())
 }
 
