@@ -93,6 +93,22 @@ fn few_late_duties_are_asked_for_twice_until_they_are_overdue_and_none_under_loa
     assert_eq!(moved_as_time_passes(zones(20)), [0, 0, 0, 500]);
 }
 
+#[test]
+fn one_of_many_writers_repeats_almost_nothing_while_every_replica_is_slow() {
+    let moved = |is_quiet, usual_ms| {
+        let (mut link, mut times) = (zones(5), DutyTimes::default());
+        link.is_quiet = is_quiet;
+        (0..100).for_each(|_| times.record(0, Duration::from_millis(usual_ms)));
+        let mut duties = assign(&mut link, &mut times, 100);
+        [OVERDUE * 3, OVERDUE_IN_CONGESTION].map(|wait| {
+            link.now += wait;
+            replicas().for_each(|replica| link.peers.heard(replica, link.now));
+            duties.extract_if(.., |duty| !duty.assign(&mut link, &mut times).is_empty()).count()
+        })
+    };
+    assert_eq!([moved(true, 100), moved(true, 1), moved(false, 100)], [[1, 99], [100, 0], [100, 0]]);
+}
+
 fn moved_as_time_passes(mut link: Link) -> [usize; 4] {
     let mut times = DutyTimes::default();
     let mut duties = assign(&mut link, &mut times, 500);
