@@ -18,11 +18,12 @@ Every claim went out as soon as it could, and premiums were to put them in order
 | One child for 32 commitments | Would save 19% of the weight, but any one peer could void it. Not built |
 | A fee coin pays for the thin penalty | Turns its gain into a loss, when coins are fewest. Not built |
 | Leave a tenth of each block free | Takes the mass close to 6.1 blocks. Not built |
-| **At most 1.9 blocks of closes are out** | The thin penalty is in time, and no room is lost. None of the 10,000 is late, and 17,214 packages are sent |
+| **At most 1.9 blocks of closes are out** | The thin penalty is in time. None of the 10,000 is late, and 17,214 packages are sent |
 
 Two blocks are what a penalty can wait. They are also what the recommended wallet was sized for, and about what Bitcoin Core relays in a block's time.
 
-The cost is slack: replicas that all stall for over a block's time now leave the second block after it short, where the usual wallet had three blocks out.
+The cost is slack: replicas that all stall for over a block's time now leave the second block after it short, where the usual wallet had three blocks out. With six blocks in two bursts of three, 1,780 of 10,000 closes are late, and none without the limit. Bursts of two cost nothing.
+We chose the penalty's promise, since a cheater can aim at it, and Core could not relay a third block of closes in time for such a burst.
 
 ## Wrong guesses
 

@@ -43,3 +43,6 @@ That rule only counted in the trial, and ended no siege. Two doublings seldom pa
 Sending straight to miners would show the refusal, but Bitcoin nodes have no such interface, and the pin could still offer more than the HTLC holds.
 
 **Bound, for a penalty.** A hidden pin of up to 0.5% of the HTLC is passed by the third block. A dearer one costs only time, since we take its output if it is mined.
+
+**For an HTLC of an unrevoked commitment,** our claim cannot pay more than the HTLC holds. The peer can: its pin is paid for only if it is mined, so it can offer more than any bid that still leaves us a gain. An eviction at the miners is paid for, but can always come after our last announcement.
+So the peer wins an HTLC only with a pin that offers over 42% of it, or 85% if it has a claim of its own, and that stays hidden and unmined for the whole `cltv_expiry_delta`. Or it pays more than our rising fee for an eviction before each of those blocks. The sieges' rule "nothing is lost within the budget" holds that bound.
