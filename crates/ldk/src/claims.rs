@@ -4,7 +4,7 @@
 //! takes none that a standby would not know of. The claim's own commit swaps its record for one of the preimage, which
 //! stays until the cluster has that. LDK shows its signer no preimage while the payer is away.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, mem, sync::Arc};
 
 use bitcoin::hex::DisplayHex;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,12 +14,18 @@ use lightning::{
     ln::channelmanager::AChannelManager,
     types::payment::{self, PaymentPreimage},
 };
-use memchr::memmem;
+
 use parking_lot::Mutex;
 
 use crate::{
-    Notice, StartError, desk::Desk, ledger::Ledger, migration, node_store::Store, outbox::Outbox,
-    store::Saving, survey::Survey,
+    Notice, StartError,
+    desk::Desk,
+    ledger::Ledger,
+    migration,
+    node_store::Store,
+    outbox::Outbox,
+    store::{Saving, update_bytes},
+    survey::Survey,
 };
 
 /// The primary namespace of the node's store for claims that LDK has yet to make.
@@ -62,8 +68,8 @@ struct Queue {
 #[derive(Default)]
 pub(crate) struct Claims {
     queue: Mutex<Queue>,
-    /// During the call to LDK, until that has taken it.
-    making: Mutex<Option<Preimage>>,
+    /// During the call to LDK, with whether that has taken it.
+    making: Mutex<Option<(Preimage, bool)>>,
 }
 
 /// What a store has of both.
@@ -234,12 +240,12 @@ impl Desk {
 
     fn make_claim(self: &Arc<Self>, manager: &impl AChannelManager, claim: &Claim) {
         let (manager, preimage) = (manager.get_cm(), PaymentPreimage(claim.preimage.0));
-        *self.claims.making.lock() = Some(claim.preimage);
+        *self.claims.making.lock() = Some((claim.preimage, false));
         match claim.knows_custom_tlvs {
             true => manager.claim_funds_with_known_custom_tlvs(preimage),
             false => manager.claim_funds(preimage),
         }
-        let is_refused = self.claims.making.lock().take().is_some();
+        let is_refused = self.claims.making.lock().take().is_some_and(|(_, is_taken)| !is_taken);
         // After a recovery LDK knows nothing of the payment, and so has refused nothing.
         let is_written_off =
             |id: &_| self.with_ledger(*id, |it| Some(it.outbox.is_written_off())) == Some(true);
@@ -250,11 +256,23 @@ impl Desk {
 
     /// For each update of a monitor, before it is staged. Only that shows whether LDK has taken a claim.
     pub fn note_taken_claim(self: &Arc<Self>, update: &[u8]) {
-        let taken = self.claims.making.lock().take_if(|it| memmem::find(update, &it.0).is_some());
-        if let Some(preimage) = taken {
+        let Some(preimage) = update_bytes::claimed_preimage(update) else { return };
+        let was_taken = match &mut *self.claims.making.lock() {
+            Some((making, is_taken)) if *making == preimage => mem::replace(is_taken, true),
+            _ => {
+                let text = format!(
+                    "the node has claimed the payment {} with `claim_funds`, which a crash or a short fee wallet \
+  can lose: call `guard.claim`",
+                    payment::PaymentHash(preimage.hash().0)
+                );
+                self.news.tell(Notice::Alarm { text });
+                false
+            }
+        };
+        if !was_taken {
             self.collect(preimage);
-            self.commits.staged.lock().has_claim = true;
         }
+        self.commits.staged.lock().has_claim = true;
     }
 
     /// Sends a preimage, and keeps it in the store until the cluster has it.

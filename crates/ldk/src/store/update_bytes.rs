@@ -1,7 +1,10 @@
 //! What the guard reads from and writes as the bytes of LDK's monitor updates, whose steps are private.
 
 use channel::{Preimage, Signature};
-use lightning::{chain::channelmonitor::ChannelMonitorUpdate, util::ser::Readable};
+use lightning::{
+    chain::channelmonitor::ChannelMonitorUpdate,
+    util::ser::{BigSize, Readable},
+};
 use memchr::memmem;
 
 use crate::convert::LdkChannelId;
@@ -13,6 +16,9 @@ pub(super) const CLOSED_ID: u64 = u64::MAX;
 const FIRST_STEP: usize = 18;
 /// `LatestHolderCommitmentTXInfo` and `LatestHolderCommitment`, which come first in their updates.
 const HOLDER_STEPS: [u8; 2] = [0, 8];
+const PREIMAGE_STEP: u8 = 2;
+/// Of that step's first field.
+const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
 
 /// Whether the update gives the monitor the commitment of ours on which the peer made this signature. The kind of
 /// step counts too, since a payer can put any bytes into the update that claims its payment.
@@ -23,10 +29,17 @@ pub(super) fn has_holder(update: &[u8], signature: &Signature) -> bool {
 
 /// Every preimage in the update. Whatever else looks like one fits no HTLC.
 pub(super) fn possible_preimages(update: &[u8]) -> impl Iterator<Item = Preimage> {
-    const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
     let fields =
         update.windows(TYPE_AND_LENGTH.len() + 32).filter_map(|bytes| bytes.strip_prefix(&TYPE_AND_LENGTH));
     fields.filter_map(|value| value.try_into().ok().map(Preimage))
+}
+
+/// The preimage, if the update is for a call of `claim_funds`. That step comes first, and only it has a second field.
+pub(crate) fn claimed_preimage(update: &[u8]) -> Option<Preimage> {
+    let mut fields = update.get(FIRST_STEP..)?.strip_prefix(&[PREIMAGE_STEP])?;
+    let BigSize(length) = Readable::read(&mut fields).ok()?;
+    let preimage = fields.strip_prefix(&TYPE_AND_LENGTH)?.first_chunk()?;
+    (length > (TYPE_AND_LENGTH.len() + preimage.len()) as u64).then_some(Preimage(*preimage))
 }
 
 /// `ChannelForceClosed`, as a manager makes it for a monitor whose channel it lacks.
@@ -36,7 +49,7 @@ pub(super) fn force_close(channel: LdkChannelId) -> ChannelMonitorUpdate {
 
 /// `PaymentPreimage`, for a monitor that has had [`force_close`] before the manager was read.
 pub(crate) fn preimage(channel: LdkChannelId, preimage: Preimage) -> ChannelMonitorUpdate {
-    after_close(channel, 2, &preimage.0)
+    after_close(channel, PREIMAGE_STEP, &preimage.0)
 }
 
 /// An update of one step, which has only its field of type 0.

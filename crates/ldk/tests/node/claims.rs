@@ -48,6 +48,15 @@ fn expect_preimage(world: &Guarded, ab: &Hop) -> Result<()> {
     Ok(())
 }
 
+pub fn a_plain_claim_funds_raises_an_alarm_and_is_collected(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
+    world.b().manager.claim_funds(payment.preimage);
+    world.run_b_until("B's report", |world| world.books.claimed.contains(&payment.hash))?;
+    world.run_b_until("the alarm", |world| world.has_alarm("call `guard.claim`"))?;
+    world.crash_b();
+    expect_preimage(&world, &ab)
+}
+
 pub fn one_that_ldk_has_reported_outlives_a_kill(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, ab, payment) = hold_for_an_absent_payer(cluster)?;
     let (b, started) = (world.b.as_mut().context("B is off")?, Instant::now());
@@ -70,6 +79,7 @@ pub fn none_is_reported_while_the_cluster_is_away(cluster: &Arc<Cluster>) -> Res
     world.start_b(Image::new())?;
     world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))?;
     ensure!(world.record(&ab)?.preimages().count() == 1, "the cluster lacks the preimage");
+    ensure!(!world.has_alarm("claim_funds"), "a replayed claim has passed for a plain one");
     Ok(())
 }
 

@@ -243,7 +243,7 @@ fn main() -> Result<()> {
         full_disks::a_standby_knows_a_claim_that_the_cluster_collects,
         full_disks::so_does_one_that_starts_after_the_cluster_has_closed,
         claims::a_start_claims_no_second_payment_with_a_known_hash,
-        claims::nor_one_that_came_over_another_channel,
+        claims::nor_one_that_came_over_another_channel, claims::a_plain_claim_funds_raises_an_alarm_and_is_collected,
         full_disks::a_claims_preimage_does_not_wait_for_room,
         full_disks::a_node_that_lives_closes_for_such_a_claim,
         full_disks::a_removal_frees_room_after_a_blackout,
