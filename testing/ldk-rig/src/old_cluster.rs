@@ -76,6 +76,19 @@ pub fn bring_real_disks_back(world: &mut World<Guard>) -> Result<bool> {
     }
     power_off_and_restore(world)?;
     keep_real_disks_at_hand(world)?;
+    start_and_attest(world)
+}
+
+/// The same, but no mark of the images has landed, so the real disks serve whatever happened there.
+pub fn bring_real_disks_back_unmarked(world: &mut World<Guard>) -> Result<()> {
+    power_off_and_restore(world)?;
+    world.cluster.restore_marks()?;
+    keep_real_disks_at_hand(world)?;
+    ensure!(start_and_attest(world)?, "the real disks refuse");
+    Ok(())
+}
+
+fn start_and_attest(world: &mut World<Guard>) -> Result<bool> {
     on_all(world, |replica| Op::Start { replica })?;
     let mut exposed = 0;
     world.run_until("the real disks to serve or refuse", |world| {

@@ -249,13 +249,13 @@ pub fn without_the_ballast_such_a_commitment_has_the_node_start_again(cluster: &
     world.books.expects_closes = true;
     closes::force_close(world.b(), &path.bc)?;
     let started = Instant::now();
-    while !is_told_to_stop(&world) {
-        ensure!(started.elapsed() < PATIENCE, "B is not told to start again");
-        ensure!(
-            !signs_the_close_within(&mut world, &path.bc, Duration::from_millis(500))?,
-            "no node could sweep that"
-        );
+    while !is_told_to_stop(&world)
+        && !signs_the_close_within(&mut world, &path.bc, Duration::from_millis(500))?
+    {
+        ensure!(started.elapsed() < PATIENCE, "B neither closes nor is told to start again");
     }
+    let outcome = if is_told_to_stop(&world) { "a restart" } else { "a close" };
+    open_bug::expect_failure!("ldk-no-ballast-needs-a-restart", outcome, right: "a close", today: "a restart");
     world.replace_b()?;
     closes::force_close(world.b(), &path.bc)?;
     ensure!(signs_the_close_within(&mut world, &path.bc, PATIENCE)?, "B withholds its commitment");

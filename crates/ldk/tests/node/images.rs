@@ -151,3 +151,18 @@ pub fn a_copy_of_a_current_store_is_a_backup(cluster: &Arc<Cluster>) -> Result<(
         },
     )
 }
+
+/// C's proof stops the images, and their votes shut the real disks out.
+pub fn an_adopted_channel_is_recovered_after_a_proof_has_stopped_the_images(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world = hear_an_adopted_proof(cluster, true)?.0;
+    world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+    world.run_until("the proof", old_cluster::is_proven_behind)?;
+    world.crash_b();
+    let is_recovered = world.recover_b(Image::new()).is_ok()
+        || old_cluster::bring_real_disks_back(&mut world)? && world.recover_b(Image::new()).is_ok();
+    let outcome = if is_recovered { "recovered" } else { "out of reach" };
+    open_bug::expect_failure!("ldk-stopped-cluster-keeps-the-monitors", outcome, right: "recovered", today: "out of reach");
+    Ok(())
+}

@@ -267,10 +267,8 @@ impl Lost {
         }
         world.run_until("the proof", old_cluster::is_proven_behind)?;
         ensure!(!world.has_ended(&self.payment), "B has refunded A on the images");
-        if !old_cluster::bring_real_disks_back(world)? {
-            eprintln!("B has written on the images before the proof, so only `recover` is left.");
-            return old_cluster::expect_refusal(world, &[]);
-        }
+        old_cluster::expect_refusal(world, &[])?;
+        old_cluster::bring_real_disks_back_unmarked(world)?;
         end(self.close_with_b_running()?)
     }
 

@@ -195,7 +195,7 @@ fn main() -> Result<()> {
         images::an_adopted_proof_keeps_no_guarded_one_out,
         images::a_restart_after_an_adopted_proof_still_hears_the_guarded_one,
         images::no_greeting_clears_a_cluster_whose_current_store_is_proven_old,
-        images::a_copy_of_a_current_store_is_a_backup,
+        images::a_copy_of_a_current_store_is_a_backup, images::an_adopted_channel_is_recovered_after_a_proof_has_stopped_the_images,
         waiting_closes::a_close_outlasts_an_outage_that_holds_its_last_step,
         openings::a_channel_is_announced_at_the_first_block_after_a_late_signature,
         openings::an_announcement_does_not_overtake_channel_ready,

@@ -68,10 +68,8 @@ pub fn a_current_node_signs_nothing_after_a_rollback_under_it(cluster: &Arc<Clus
     world.run_until("the proof", is_proven_behind)?;
     world.run_until("B to stop", is_told_to_stop)?;
     ensure!(world.store_of_b().write("app", "", "later", vec![2]).is_err(), "B writes on top of the image");
-    // B may have begun to put its store back.
-    if !old_cluster::bring_real_disks_back(&mut world)? {
-        return old_cluster::expect_refusal(&mut world, &[id]);
-    }
+    old_cluster::expect_refusal(&mut world, &[id])?;
+    old_cluster::bring_real_disks_back_unmarked(&mut world)?;
     let image = world.crash_b();
     world.start_b(image.clone())?;
     world.connect_b()?;
