@@ -110,11 +110,11 @@ class Bucket:
         set_marks(cluster, self.url)
         cluster.env["replica0"] = KEYS
         for replica in ALL[1:]:
-            write_keys(cluster, replica)
+            write_keys(cluster.bundle(replica))
 
 
-def write_keys(cluster: Cluster, replica: int, secret: str = SECRET) -> None:
-    keys = cluster.bundle(replica) / "bucket-keys"
+def write_keys(bundle: Path, secret: str = SECRET) -> None:
+    keys = bundle / "bucket-keys"
     keys.touch(0o600)
     keys.write_text(f"[default]\naws_access_key_id = {KEY_ID}\naws_secret_access_key = {secret}\n")
 

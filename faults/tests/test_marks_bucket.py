@@ -14,6 +14,7 @@ from faults.rig.bucket import SECRET, Bucket, Server, needs_weed, set_marks, wri
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
 from faults.rig.disks import swap_disk
+from faults.rig.pool import WAIT, Cell, Node, Pool
 from faults.rig.restores import back_up_all, closes, require_nothing_revoked, restore_all
 from faults.rig.verdict import require
 from faults.rig.waiting import never, until
@@ -95,7 +96,7 @@ def test_a_blackout_ends_unaided_and_images_are_refused(cluster: Cluster) -> Non
 def test_check_proves_the_bucket_and_names_what_is_wrong(cluster: Cluster, bucket: Bucket) -> None:
     require(check(cluster, 1).returncode == 0, check(cluster, 1).stderr)
     require("has no keys" in check(cluster, 0).stderr, "a bucket with no keys passes")
-    write_keys(cluster, 1, "another secret")
+    write_keys(cluster.bundle(1), "another secret")
     require("403" in check(cluster, 1).stderr, "a wrong key passes")
     set_marks(cluster, bucket.url.replace(bucket.name, "no-such-bucket"))
     require("NoSuchBucket" in check(cluster, 2).stderr, "a missing bucket passes")
@@ -185,10 +186,43 @@ def test_a_bucket_that_is_changed_raises_an_alert_and_vouches_for_no_image(
 
 
 def test_new_keys_need_no_restart(cluster: Cluster, bucket: Bucket) -> None:
-    write_keys(cluster, 1, "another secret")
+    write_keys(cluster.bundle(1), "another secret")
     bucket.link.is_cut = True
     until(lambda: metric(cluster, "marks_failing")[1], "the failure")
     bucket.link.is_cut = False
     until(lambda: "403" in cluster.command("status").stdout, "the refusal of the key")
-    write_keys(cluster, 1)
+    write_keys(cluster.bundle(1))
     cluster.await_marks()
+
+
+def test_a_pools_cells_share_a_bucket_and_a_successor_takes_its_slots_mark(
+    cleanup: ExitStack, bucket: Bucket
+) -> None:
+    pool, hosts = Pool(cleanup), range(6)
+    pool.create([pool.host_table(host) for host in hosts], cells=2)
+    layout = pool.home / "pool.toml"
+    layout.write_text(layout.read_text().replace("[settings]", f'[settings]\nmarks = "{bucket.url}"'))
+    pool.offline("pool", "renew")
+    for host in hosts:
+        write_keys(pool.host(host))
+    pool.boot(len(hosts))
+    pool.must("pool", "bootstrap", "--wait", WAIT)
+    cells = [Cell(pool, name) for name in ("cell0", "cell1")]
+    pool.nodes = [Node(cell) for cell in cells]
+    pool.settle()
+    pool.must("pool", "drain", "host0")
+    until(lambda: pool.loads(0) == [0], "the drain")
+    pool.settle()
+    for cell in cells:
+        cell.wait_until_ready()
+    require(len(bucket.contents()) == 10, "a slot has no mark, or two")
+    for node in pool.nodes:
+        node.rest()
+    pool.power_off(*hosts)
+    pool.start_agents(*hosts)
+    pool.settle()
+    for node in pool.nodes:
+        until(node.channel.read, "a read")
+        node.resume()
+    pool.serves()
+    pool.judge()
