@@ -40,7 +40,7 @@ class Server:
             "master.telemetry": "false",
             "master.peers": "none",
             "master.volumeSizeLimitMB": "16",
-            "volume.max": "200",
+            "volume.max": "20",
             "volume.minFreeSpace": "0",
             "filer.localSocket": f"{folder}/filer.sock",
             "s3.localSocket": f"{folder}/s3.sock",
@@ -52,13 +52,13 @@ class Server:
         cleanup.callback(process.wait)
         cleanup.callback(process.kill)
 
-    def call(self, method: str, path: str, body: bytes = b"") -> tuple[int, bytes]:
+    def call(self, method: str, path: str, body: bytes = b"", query: str = "") -> tuple[int, bytes]:
         """Signed with AWS's version 4."""
         now, digest = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), hashlib.sha256(body).hexdigest()
         headers = {"host": self.address, "x-amz-content-sha256": digest, "x-amz-date": now}
         names, scope = ";".join(headers), "/".join([now[:8], *SCOPE])
         request = "\n".join(
-            [method, path, "", *(":".join(one) for one in headers.items()), "", names, digest]
+            [method, path, query, *(":".join(one) for one in headers.items()), "", names, digest]
         )
         key = f"AWS4{SECRET}".encode()
         signed = f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"
@@ -67,7 +67,9 @@ class Server:
         proof = f"AWS4-HMAC-SHA256 Credential={KEY_ID}/{scope}, SignedHeaders={names}, Signature={key.hex()}"
         connection = http.client.HTTPConnection(self.address, timeout=30)
         try:
-            connection.request(method, path, body, headers | {"authorization": proof})
+            connection.request(
+                method, f"{path}?{query}".rstrip("?"), body, headers | {"authorization": proof}
+            )
             reply = connection.getresponse()
             return reply.status, reply.read()
         finally:
@@ -75,12 +77,12 @@ class Server:
 
 
 class Bucket:
-    """The replicas reach it through `link`."""
+    """A prefix of the server's one bucket, since each bucket would take seven volumes. Replicas reach it through `link`."""
 
     def __init__(self, cleanup: ExitStack, server: Server) -> None:
-        self.server, self.name = server, f"marks-{os.urandom(4).hex()}"
+        self.server, self.name, self.prefix = server, "bucket", os.urandom(4).hex()
         self.link = Link(cleanup, server.address)
-        self.url = f"http://{self.link.address}/{self.name}/quorumwatch"
+        self.url = f"http://{self.link.address}/{self.name}/{self.prefix}"
         until(lambda: server.call("PUT", f"/{self.name}")[0] in (200, 409), "the bucket")
         # A new server takes its first put at once, and holds the second until it has elected its master.
         for _ in range(3):
@@ -88,13 +90,15 @@ class Bucket:
                 lambda: server.call("PUT", f"/{self.name}/warm/up", b"1")[0] == 200, "the bucket's first puts"
             )
 
-    def _must(self, method: str, key: str, body: bytes = b"") -> bytes:
-        status, reply = self.server.call(method, f"/{self.name}/{key}".rstrip("/"), body)
+    def _must(self, method: str, key: str, body: bytes = b"", query: str = "") -> bytes:
+        status, reply = self.server.call(method, f"/{self.name}/{key}".rstrip("/"), body, query)
         assert status < 300, reply
         return reply
 
     def contents(self) -> dict[str, bytes]:
-        keys = re.findall(r"<Key>(quorumwatch/[0-9a-f]+-\d)</Key>", self._must("GET", "").decode())
+        keys = re.findall(
+            r"<Key>(\w+/[0-9a-f]+-\d)</Key>", self._must("GET", "", query=f"prefix={self.prefix}").decode()
+        )
         return {key: self._must("GET", key) for key in keys}
 
     def put(self, contents: dict[str, bytes]) -> None:
