@@ -139,6 +139,14 @@ groups:
           summary: The marks of {{ $value }} replicas have lapsed, so a blackout would wait for an operator.
           action: Bring the bucket back, and put off all reboots until then.
 
+      - alert: QuorumwatchMarkLeftBehind
+        expr: quorumwatch_mark_left_behind == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mark of {{ $labels.instance }} in its last bucket would vouch for an image from before the change."
+          action: Do what `quorumwatch status` says.
+
       - alert: QuorumwatchMarksChanged
         expr: increase(quorumwatch_mark_surprises[1h]) > 0
         labels: {severity: ticket}

@@ -95,3 +95,17 @@ tests:
       - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[20m]))
         eval_time: 20m
         exp_samples: [{labels: '{alertname="QuorumwatchWitnessMisplaced"}', value: 1}]
+
+  - name: a mark that stays in the last bucket is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r3"}', values: 1x20}
+      - {series: 'quorumwatch_trusted{instance="r4"}', values: 1x20}
+      - {series: 'quorumwatch_mark_left_behind{instance="r0"}', values: 0x4 1x15}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[20m]))
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="QuorumwatchMarkLeftBehind"}', value: 1}]

@@ -99,7 +99,8 @@ def require_refusal(cluster: Cluster, *channels: Channel) -> None:
         cluster.command(word, str(replica), "--yes")
     require(never(3, lambda: cluster.status()["serving"]), "one of two histories goes on")
     close = cluster.command("close", *(f"{channel.id:016x}" for channel in channels), "--timeout", "2")
-    require(close.returncode, "a channel was closed from one of two histories")
+    is_closed = any(channel.funding in tx.spends for channel in channels for tx in cluster.chain.submitted())
+    require(close.returncode and not is_closed, "a channel was closed from one of two histories")
     require(cluster.running() == list(ALL), "a replica has crashed")
     require_nothing_revoked(*channels)
 

@@ -3,8 +3,10 @@
 Each test is the twin of scenes elsewhere, whose images come from inside the window.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import quorumwatch
@@ -15,7 +17,7 @@ from faults.rig.bolt3 import OUT, Htlc
 from faults.rig.bucket import set_marks
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, NODE, Cluster
-from faults.rig.disks import swap_disk
+from faults.rig.disks import back_up, swap_disk
 from faults.rig.restores import (
     as_it_is_now,
     back_up_all,
@@ -187,6 +189,49 @@ def test_a_clean_stop_closes_the_window(cluster: Cluster) -> None:
     require_refusal(cluster, as_backed_up)
     bring_back(cluster, ALL)
     require_resumption(cluster, channel)
+
+
+@pytest.mark.parametrize("marks", ["../other-marks", "operator", "../marks/."])
+def test_a_change_of_bucket_leaves_no_mark_that_vouches_for_an_image(cluster: Cluster, marks: str) -> None:
+    """The images bring the old cluster file back. The last case is the same folder by another name."""
+    channel, files = Channel(cluster), [cluster.bundle(replica) / "cluster.toml" for replica in ALL]
+    as_imaged = [file.read_text() for file in files]
+    cluster.kill(*ALL)
+    for replica in ALL:
+        back_up(cluster, replica, "backup")
+    set_marks(cluster, marks)
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+    until(lambda: channel.update(4_100_000), "an update")
+    if marks != "operator":
+        cluster.await_marks()
+    require("The bucket was emptied" not in cluster.command("status").stdout, "a mark in use was voided")
+    cluster.end("gateway")
+    cluster.kill(*ALL, power_cut=True)
+    for replica in ALL:
+        swap_disk(cluster, replica, "real", "backup", with_witness=True)
+        files[replica].write_text(as_imaged[replica])
+    cluster.start(*ALL)
+    until(
+        lambda: (now := cluster.status())["serving"] or now["awaiting_attest"] or now["exposed"],
+        "the verdict",
+    )
+    require(never(3, lambda: cluster.status()["serving"]), "images from before the change serve")
+    cluster.command("close", f"{channel.id:016x}", "--timeout", "2")
+    require_nothing_revoked(channel)
+
+
+def test_a_mark_that_cannot_be_voided_is_named_until_the_operator_has_dealt_with_it(cluster: Cluster) -> None:
+    cluster.kill(*ALL)
+    cluster.marks.rename(cluster.folder / "away")
+    cluster.marks.write_text("no folder")
+    set_marks(cluster, "../other-marks")
+    cluster.start(*ALL)
+    until(lambda: cluster.command("status").stdout.count("would vouch for an old image") == 5, "the warnings")
+    assert cluster.status()["serving"] and not cluster.status()["all_ready"]
+    for note in re.findall(r"and then (\S+)\.$", cluster.command("status").stdout, re.MULTILINE):
+        Path(note).unlink()
+    cluster.wait_until_ready()
 
 
 def test_with_no_bucket_a_blackout_waits_for_three_attests(cleanup: ExitStack) -> None:

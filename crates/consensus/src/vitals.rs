@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{NodeContact, Time, Vitals};
+use quorum::{LeftMark, NodeContact, Time, Vitals};
 
 #[derive(Default)]
 pub(super) struct Pulses {
@@ -11,9 +11,14 @@ pub(super) struct Pulses {
 
     clock: Option<u64>,
     pub start_obstacle: Option<String>,
+    mark_left_behind: Option<LeftMark>,
 }
 
 impl super::Replica {
+    pub fn set_mark_left_behind(&mut self, mark: Option<LeftMark>) {
+        self.pulses.mark_left_behind = mark;
+    }
+
     pub fn set_start_obstacle(&mut self, obstacle: Option<String>) {
         self.pulses.start_obstacle = obstacle;
     }
@@ -40,6 +45,7 @@ impl Pulses {
             gives_promises: false,
             clock: self.clock,
             start_obstacle: self.start_obstacle.clone(),
+            mark_left_behind: self.mark_left_behind.clone(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! An S3-compatible bucket.
 
-use std::{env, error::Error as StdError, iter, path::PathBuf};
+use std::{env, error::Error as StdError, iter};
 
 use object_store::{
     ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
@@ -10,11 +10,14 @@ use object_store::{
 use tokio::runtime::Runtime;
 use wire::BucketUrl;
 
-use crate::{Backend, Error, MOST_BYTES, Object, Result, TIME_LIMIT, Version, keys::Keys};
+use crate::{
+    Backend, Error, MOST_BYTES, Object, Result, TIME_LIMIT, Version,
+    keys::{Keys, KeysFile},
+};
 
 pub(crate) struct Bucket {
     url: BucketUrl,
-    keys_file: PathBuf,
+    keys_file: KeysFile,
     /// Made again after each failure, so that new keys need no restart.
     client: Option<Client>,
 }
@@ -33,7 +36,7 @@ impl Drop for Client {
 }
 
 impl Bucket {
-    pub fn new(url: BucketUrl, keys_file: PathBuf) -> Self {
+    pub fn new(url: BucketUrl, keys_file: KeysFile) -> Self {
         Self { url, keys_file, client: None }
     }
 
@@ -41,6 +44,9 @@ impl Bucket {
     fn connect(&self) -> Result<Client> {
         let Keys { id, secret, token } = Keys::find(&self.keys_file)?;
         let endpoint = self.url.endpoint.clone().or_else(|| env::var("AWS_ENDPOINT_URL").ok());
+        if endpoint.as_ref().is_some_and(|url| !url.starts_with("http://") && !url.starts_with("https://")) {
+            return Err(Error::Variable("AWS_ENDPOINT_URL", "a URL that begins with https:// or http://"));
+        }
         // A host with no certificates installed can still speak plain HTTP.
         let is_plain = endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
         let options = ClientOptions::new().with_allow_http(is_plain).with_no_system_certificates(is_plain);
@@ -55,6 +61,9 @@ impl Bucket {
             builder = builder.with_token(token);
         }
         if let Some(region) = self.url.region.clone().or_else(|| env::var("AWS_REGION").ok()) {
+            if !region.chars().all(|c| c.is_ascii_graphic()) {
+                return Err(Error::Variable("AWS_REGION", "a region's name, such as eu-west-1"));
+            }
             builder = builder.with_region(region);
         }
         if let Some(endpoint) = endpoint {

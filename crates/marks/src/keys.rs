@@ -1,11 +1,26 @@
 //! The bucket's keys, from AWS's variables or from a file in AWS's format.
 
-use std::{env, path::Path};
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
 
 use configparser::ini::Ini;
-use wire::ConfigError;
+use wire::{ClusterFile, ConfigError};
 
 use crate::{Error, Result};
+
+pub(crate) struct KeysFile {
+    path: PathBuf,
+    /// The cluster file names it, so no other keys may stand in for it.
+    is_named: bool,
+}
+
+impl KeysFile {
+    pub fn of(cluster: &ClusterFile, bundle: &Path) -> Self {
+        Self { path: cluster.bucket_keys_in(bundle), is_named: cluster.bucket_keys_file.is_some() }
+    }
+}
 
 /// Not `Debug`, so that no log can show it.
 pub(crate) struct Keys {
@@ -16,8 +31,8 @@ pub(crate) struct Keys {
 
 impl Keys {
     /// The bundle's file comes first, then the variables, then the file that AWS_SHARED_CREDENTIALS_FILE names.
-    pub fn find(in_bundle: &Path) -> Result<Self> {
-        if in_bundle.exists() {
+    pub fn find(KeysFile { path: in_bundle, is_named }: &KeysFile) -> Result<Self> {
+        if *is_named || in_bundle.exists() {
             return Self::read(in_bundle, "default");
         }
         if let Some(keys) = Self::from(|name| env::var(name).ok()) {

@@ -5,6 +5,7 @@
 mod bucket;
 mod folder;
 mod keys;
+mod left_behind;
 
 use std::{
     io,
@@ -18,7 +19,8 @@ use bitcoin::Network;
 use parking_lot::Mutex;
 use wire::{ClusterFile, Marks};
 
-use crate::{bucket::Bucket, folder::Folder};
+pub use crate::left_behind::LeftBehind;
+use crate::{bucket::Bucket, folder::Folder, keys::KeysFile};
 
 /// Short enough for a second try before a mark lapses.
 const TIME_LIMIT: Duration = Duration::from_secs(4);
@@ -40,6 +42,12 @@ pub enum Error {
         .0.display()
     )]
     OwnMachine(PathBuf),
+    #[error(
+        "the bucket in `marks` is on a replica's own machine, so an image of that would take the marks along"
+    )]
+    OwnBucket,
+    #[error("{0} must be {1}")]
+    Variable(&'static str, &'static str),
     #[error(
         "on mainnet the cluster file needs `marks`: a bucket's URL, so that a blackout ends by itself and a \
          rollback is refused, or \"operator\", so that each blackout waits for `quorumwatch attest`"
@@ -87,6 +95,7 @@ pub fn require_chosen(cluster: &ClusterFile, bundle: &Path) -> Result<()> {
         _ if cluster.network != Network::Bitcoin => Ok(()),
         None => Err(Error::Unchosen),
         Some(Marks::Folder(path)) => folder::require_shared(&path),
+        Some(Marks::Bucket(url)) if cluster.hosts_bucket(&url) => Err(Error::OwnBucket),
         Some(Marks::Operator | Marks::Bucket(_)) => Ok(()),
     }
 }
@@ -97,7 +106,7 @@ impl MarkStore {
         let place = cluster.marks_in(bundle)?;
         let backend: Arc<Mutex<dyn Backend>> = match place.clone() {
             Marks::Operator => return None,
-            Marks::Bucket(url) => Arc::new(Mutex::new(Bucket::new(url, cluster.bucket_keys_in(bundle)))),
+            Marks::Bucket(url) => Arc::new(Mutex::new(Bucket::new(url, KeysFile::of(cluster, bundle)))),
             Marks::Folder(path) => {
                 Arc::new(Mutex::new(Folder { path, must_be_shared: cluster.network == Network::Bitcoin }))
             }

@@ -169,6 +169,27 @@ fn mainnet_demands_a_choice_and_never_uses_a_folder_of_its_own() {
 }
 
 #[test]
+fn mainnet_refuses_a_bucket_on_one_of_its_five_machines() {
+    let chosen = |host: &str| {
+        let cluster =
+            file("bitcoin", ["a", "b", "c", "d", "e"], &format!("marks = \"http://{host}:9/bucket\""));
+        require_chosen(&cluster.unwrap(), Path::new(""))
+    };
+    for host in ["127.0.0.1", "[::1]", "localhost", "D"] {
+        assert!(matches!(chosen(host), Err(Error::OwnBucket)), "{host}");
+    }
+    chosen("f").unwrap();
+}
+
+#[test]
+fn no_other_keys_stand_in_for_a_file_that_is_named() {
+    let root = tempfile::tempdir().unwrap();
+    let cluster = local("regtest", "marks = \"http://127.0.0.1:1/bucket\"\nbucket_keys_file = \"named\"");
+    let cause = MarkStore::of(&cluster, root.path()).unwrap().get("a").unwrap_err();
+    assert!(matches!(&cause, Error::KeysFile(file) if file.path.ends_with("named")), "{cause}");
+}
+
+#[test]
 fn only_a_cluster_on_one_machine_off_mainnet_gets_a_folder_unasked() {
     let marks = |network, hosts| file(network, hosts, "").unwrap().marks_in(Path::new("/cluster/replica0"));
     let beside = Some(Marks::Folder("/cluster/replica0/../marks".into()));

@@ -81,6 +81,14 @@ pub struct MarkStatus {
     pub surprises: u64,
 }
 
+/// A mark in a place that the cluster file no longer names. It vouches for images with the old file until it is void.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub enum LeftMark {
+    Pending,
+    /// With the cause, and what to do.
+    Failed(String),
+}
+
 impl MarkStatus {
     /// Whether a trusted replica's first mark has neither landed nor failed.
     pub fn is_pending(&self) -> bool {

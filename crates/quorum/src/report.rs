@@ -260,6 +260,7 @@ pub struct Vitals {
     pub clock: Option<u64>,
     /// Why its bundle, as it is now, would stop its next start.
     pub start_obstacle: Option<String>,
+    pub mark_left_behind: Option<crate::LeftMark>,
 }
 
 /// Whether the node's writer reaches a replica.

@@ -160,7 +160,10 @@ impl Server {
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
         let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings);
-        marks.map(|marks| marker::start(marks, mark_requests, replica.clone())).transpose()?;
+        marks
+            .map(|marks| marker::start((config.clone(), marks), mark_requests, replica.clone()))
+            .transpose()?;
+        marker::void_left_behind(&config, replica.clone())?;
         let workers = Workers::start(lanes, &replica, config.entry().workers)?;
         let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
         let sources = metrics::Sources {

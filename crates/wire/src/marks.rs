@@ -117,12 +117,20 @@ impl ClusterFile {
         bundle.join(self.bucket_keys_file.as_deref().unwrap_or(Path::new(KEYS_FILE)))
     }
 
+    /// Whether one of five separate machines runs that bucket, so that its image would take the marks along.
+    pub fn hosts_bucket(&self, url: &BucketUrl) -> bool {
+        let endpoint = url.endpoint.as_deref().and_then(|endpoint| Url::parse(endpoint).ok());
+        let is_ours = |host| is_own(host) || self.replicas.iter().any(|entry| entry.address.host() == host);
+        !self.is_on_one_machine() && endpoint.as_ref().and_then(Url::host_str).is_some_and(is_ours)
+    }
+
     fn is_on_one_machine(&self) -> bool {
         let hosts = self.replicas.each_ref().map(|entry| entry.address.host());
-        let is_own = |host: &&str| {
-            let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
-            *host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback() || ip.is_unspecified())
-        };
-        hosts.iter().all(is_own) || hosts.iter().all(|host| *host == hosts[0])
+        hosts.into_iter().all(is_own) || hosts.iter().all(|host| *host == hosts[0])
     }
+}
+
+fn is_own(host: &str) -> bool {
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback() || ip.is_unspecified())
 }

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tracing::warn;
-use wire::{AWAIT_DRAIN_FILE, CLUSTER_FILE, ClusterFile, DRAIN_FILE, Marks, Member, REPLICAS};
+use wire::{AWAIT_DRAIN_FILE, CLUSTER_FILE, ClusterFile, DRAIN_FILE, Member, REPLICAS};
 
 use super::identity;
 use crate::{CELLS, Cell, Host, Layout, Map, Name, Place, folder::REPLICA_FILES, put};
@@ -217,9 +217,9 @@ impl Replica<'_> {
         let (host, slot) = (&self.site.host, self.id.slot);
         let mut file = ClusterFile::load(&self.bundle().join(CLUSTER_FILE))?;
         file.marks = file.marks_in(&self.site.bundle);
-        if let Some(Marks::Bucket(_)) = file.marks {
-            file.bucket_keys_file = Some(file.bucket_keys_in(&self.site.bundle));
-        }
+        // Without the host's file, the keys come from the agent's variables.
+        let keys = file.bucket_keys_in(&self.site.bundle);
+        file.bucket_keys_file = (file.bucket_keys_file.is_some() || keys.exists()).then_some(keys);
         let entry = &mut file.replicas[slot];
         let is_adopted = self.id.generation == 0 && entry.data.is_some();
         if !is_adopted {

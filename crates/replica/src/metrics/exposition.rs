@@ -62,6 +62,11 @@ pub(super) fn render(
             "Times that its mark was changed by another since the start",
             marks.surprises as f64,
         ),
+        (
+            "mark_left_behind",
+            "1 until its mark in an earlier bucket is void",
+            flag(status.vitals.mark_left_behind.is_some()),
+        ),
         ("mark_period_seconds", "How often it writes a mark", mark_every.as_secs_f64()),
         (
             "cluster_behind",

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorum::{Status, Trust, Vouching};
+use quorum::{LeftMark, Status, Trust, Vouching};
 
 use crate::{commands::decisions::BEFORE_ATTESTING, text::named};
 
@@ -47,10 +47,17 @@ pub fn advice_on_attesting(answered: &[&Status]) -> Vec<String> {
     [first, cause].into_iter().chain(BEFORE_ATTESTING).chain([last]).map(str::to_owned).collect()
 }
 
-/// Until then, a blackout would need `attest`. A bucket that fails raises an alarm instead.
+/// Before its first mark a blackout would need `attest`. A bucket that fails raises an alarm instead.
 pub fn problem(status: &Status) -> Option<String> {
     let is_pending = status.trust == Trust::Trusted && status.recovery.marks.is_pending();
-    is_pending.then(|| "is writing its first mark".to_owned())
+    match &status.vitals.mark_left_behind {
+        _ if is_pending => Some("is writing its first mark".to_owned()),
+        Some(LeftMark::Pending) => Some("is voiding the mark in its last bucket".to_owned()),
+        Some(LeftMark::Failed(cause)) => {
+            Some(format!("has left a mark that would vouch for an old image, at {cause}"))
+        }
+        None => None,
+    }
 }
 
 pub fn alarm(status: &Status, period: Duration) -> Option<String> {
