@@ -34,6 +34,12 @@ On mainnet a folder is judged by its file system at every call, and not only by 
 
 A replica on mainnet starts without `marks`, although `--check` refuses that file. Refusing the start would have turned a missed upgrade step into five replicas that punish nothing.
 
+A bucket on loopback or on one of the five hosts is refused there too. We had left that to the docs, for the sake of a local tunnel, and a tester pointed out that it is the very case of the folder.
+
+## Changing buckets
+
+Our first procedure was to edit the setting and restart. It [let earlier images pass for ever](bugs/old-bucket-vouches-for-images.md), since they bring the old setting back. Telling the operator to empty the old bucket would have made the safe way a step to remember, so the replica voids its old object itself.
+
 ## Being ready
 
 A replica that has just rejoined is trusted a moment before its first mark lands. A blackout in that moment needs `attest`, and an operator who reboots hosts in turn would meet it. So `status --wait` also waits until the first mark has landed or failed. `/readyz` does not, since a pool's moves go by it and must not wait for a bucket.
