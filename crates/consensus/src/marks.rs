@@ -31,6 +31,10 @@ pub(super) struct Marks {
     last_vote: LastVote,
     /// The object held one of the store's tokens at the last read, if there was one.
     passed: Option<bool>,
+    /// What the store held when it was attested, until the first read has checked the operator's word.
+    attested: Option<LastVote>,
+    /// That read told of a later vote. The store then stays out, since its peers may have copied its past.
+    pub is_refuted: bool,
     awaited: Option<(u64, Option<Mark>)>,
     read_at: Time,
     /// When this run drew its newest token, and the newest that the bucket has confirmed.
@@ -58,6 +62,8 @@ impl Marks {
             object: None,
             last_vote: LastVote::default(),
             passed: None,
+            attested: None,
+            is_refuted: false,
             awaited: None,
             read_at: now,
             drawn_at: None,
@@ -93,6 +99,9 @@ fn is_wholly_lost(core: &Core) -> bool {
 /// It lifts no loss but the want of a witness.
 pub(super) fn attest(core: &mut Core) {
     if core.trusted.has(Evidence::Unwitnessed) || core.trusted.has(Evidence::Unvouched) {
+        let is_whole = core.trusted.has(Evidence::Unwitnessed) || !core.image.meta.blank;
+        let is_unchecked = is_whole && core.image.damage.is_none() && core.marks.passed.is_none();
+        core.marks.attested = is_unchecked.then(|| newest_held(core));
         core.trusted.set_evidence(Evidence::Vouched(Vouching::Operator));
     }
 }
@@ -108,10 +117,13 @@ pub(super) fn awaits_attest(core: &Core) -> bool {
 }
 
 /// A finished rejoin has copied whatever earlier lives saved, so only a vote in a later one counts against it.
-fn lacks_a_vote(core: &Core) -> bool {
+fn newest_held(core: &Core) -> LastVote {
     let Meta { last_vote, rejoined, .. } = core.image.meta;
-    !core.trusted.everything()
-        && core.marks.last_vote > last_vote.max(LastVote { life: rejoined.of(core.index), count: 0 })
+    last_vote.max(LastVote { life: rejoined.of(core.index), count: 0 })
+}
+
+fn lacks_a_vote(core: &Core) -> bool {
+    core.marks.is_refuted || (!core.trusted.everything() && core.marks.last_vote > newest_held(core))
 }
 
 pub(super) fn status(core: &Core, now: Time) -> MarkStatus {
@@ -184,10 +196,11 @@ fn learn(core: &mut Core, period: Duration, mark: Option<Mark>, version: Option<
     let (marks, tokens) = (&mut core.marks, core.image.tokens);
     let token = mark.map(|mark| mark.token);
     let passed = token.is_some_and(|token| [tokens.old, tokens.new].contains(&token));
-    marks.surprises +=
-        u64::from(core.trusted.everything() && marks.passed.unwrap_or(tokens.is_proven) && !passed);
+    let is_surprise = core.trusted.everything() && marks.passed.unwrap_or(tokens.is_proven) && !passed;
     (marks.object, marks.passed) = (Some(Object { token, version }), Some(passed));
     marks.last_vote = marks.last_vote.max(mark.unwrap_or_default().last_vote);
+    marks.is_refuted |= marks.attested.take().is_some_and(|held| marks.last_vote > held);
+    marks.surprises += u64::from(is_surprise && !marks.is_refuted);
     marks.read_at = core.now + period;
     if token == Some(tokens.new) && marks.drawn_at > marks.confirmed {
         confirm(core, period);
@@ -236,6 +249,10 @@ impl Replica {
         }
         core.marks.has_had_a_reply = true;
         if lacks_a_vote(core) && core.image.meta != core.image.meta.lost() {
+            if core.marks.is_refuted {
+                // The real disk lacks what this store has voted for since.
+                want_last(core);
+            }
             self.doubt(true);
         }
         self.tend_marks();

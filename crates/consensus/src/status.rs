@@ -13,6 +13,9 @@ struct Sight {
     counts: Counts,
 }
 
+const REFUTED: &str = "The mark shows that `attest` vouched for an old image, so this store stays out. If the cluster \
+     still serves, empty the store. If not, and it has served since the `attest`, follow the runbook for a lost cluster.";
+
 fn doubt_alarm(channels: u64) -> String {
     format!(
         "A node fears that the machines were rolled back, so none of its channels is closed, even for an HTLC that falls \
@@ -56,6 +59,7 @@ impl Replica {
         }
         chain.alarms.extend(self.settings.differences.iter().cloned().chain(lasting));
         chain.alarms.extend((census.in_doubt > 0).then(|| doubt_alarm(census.in_doubt)));
+        chain.alarms.extend(core.marks.is_refuted.then(|| REFUTED.to_owned()));
         let own_values = asker.map(|node| core.image.values.use_of(node));
         let is_named = |node: &NodeId| {
             asker.is_none() && *node != NodeId::FIRST && core.image.values.use_of(*node).in_use > 0

@@ -18,6 +18,7 @@ pub(super) fn has_tripped(core: &Core) -> bool {
 pub(super) fn keeps_apart(core: &Core) -> bool {
     let serves = || core.trusted.anything() || core.liveness.majority_serving(core.now);
     has_tripped(core)
+        || core.marks.is_refuted
         || (core.tripped_replicas.iter().any(|peer| core.liveness.is_live(peer, core.now)) && !serves())
 }
 

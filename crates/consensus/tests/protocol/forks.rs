@@ -93,6 +93,47 @@ fn a_channel_that_forked_with_no_proof_is_named_and_never_closed() {
 }
 
 #[test]
+fn a_fork_is_found_even_if_its_receipt_and_the_stand_ins_lists_never_came() {
+    let mut bench = Bench::new();
+    let backups = bench.disks.clone();
+    revoke(&mut bench, B);
+    grow(&mut bench, 0, Branch::Theirs(2));
+    let newest = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &backups);
+    let writer = bench.new_writer();
+    let tells = |request: &Request| matches!(request, Request::Settle(_) | Request::Changes(_));
+    bench.pass_only(move |_, _, message| !is_request(message, tells));
+    grow(&mut bench, writer, Branch::Ours(1));
+    bench.silence_writers();
+    bring_back(&mut bench, &newest, 0..5);
+    bench.heal();
+    bench.wait(500);
+    let writer = bench.new_writer();
+    assert_only_a_is_left_to_its_peer(&mut bench, writer);
+}
+
+#[test]
+fn a_value_that_was_put_on_images_is_not_overwritten_by_an_earlier_put() {
+    let put = |byte| Operation::PutValue { id: ValueId(1), bytes: vec![byte].into() };
+    let [beside_no_more_writers, beside_more] = [0, 3].map(|real_writers| {
+        let mut bench = Bench::new();
+        let backups = bench.disks.clone();
+        let writer = (0..real_writers).fold(0, |_, _| bench.new_writer());
+        bench.run(writer, put(1)).unwrap();
+        let newest = bench.disks.clone();
+        bench.silence_writers();
+        roll_back(&mut bench, &backups);
+        let writer = bench.new_writer();
+        bench.run(writer, put(2)).unwrap();
+        bring_back(&mut bench, &newest, 0..5);
+        bench.disks[0].values[&ValueId(1).into()].bytes[0]
+    });
+    assert_eq!(beside_no_more_writers, 2);
+    open_bug::expect_failure!("restored-values-merge-by-stamp", beside_more, right: 2, today: 1);
+}
+
+#[test]
 fn steps_that_the_node_only_sent_again_are_no_fork() {
     for second in [Branch::Both(1), Branch::Both(3), Branch::Both(4)] {
         let (mut bench, writer, newest) = fork(Branch::Both(3), second);
@@ -310,4 +351,11 @@ fn of_two_histories_that_are_far_apart_the_one_that_is_kept_is_not_revoked() {
     let (mut bench, writer, newest) = fork(Branch::Theirs(1), Branch::Both(3));
     bring_back(&mut bench, &newest, 0..5);
     assert_eq!(bench.close(writer, A), Ok(3));
+}
+
+#[test]
+fn two_histories_that_are_far_apart_are_known_for_two() {
+    let (mut bench, _, newest) = fork(Branch::Theirs(1), Branch::Both(3));
+    bring_back(&mut bench, &newest, 0..5);
+    open_bug::expect_failure!("distant-fork-goes-unmarked", u8::from(bench.record(0, A).is_forked()), right: 1, today: 0);
 }

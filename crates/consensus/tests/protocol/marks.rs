@@ -287,6 +287,47 @@ fn an_image_that_is_booted_alone_leaves_the_real_disk_its_mark() {
     assert_eq!(bench.trusted(), ALL);
 }
 
+/// The marks are out of reach until `attested` have been, and the cluster has saved an update.
+fn attest_unread(bench: &mut Bench, disks: &[Disk; 5], attested: &[u8]) {
+    bench.silence_writers();
+    bucket(bench).health = Health::Down;
+    boot(bench, disks);
+    attest(bench, attested);
+    let writer = bench.new_writer();
+    bench.advance(writer, B, 1);
+    bucket(bench).health = Health::Sound;
+    bench.wait(3_000);
+}
+
+#[test]
+fn a_false_attest_is_undone_once_the_marks_can_be_read() {
+    let mut bench = marking();
+    let images = bench.disks.clone();
+    bench.advance(0, A, 1);
+    bench.wait(1_000);
+    let real = bench.disks.clone();
+    attest_unread(&mut bench, &images, &[0, 1, 2]);
+    assert_eq!(those(&bench, |store| store.marks.is_exposed), [0, 1, 2]);
+    assert!(bench.status(0).chain.alarms.iter().any(|alarm| alarm.contains("`attest`")));
+    assert!(bench.close(0, A).is_err());
+    // Each set of disks lacks an update.
+    for disks in [bench.disks.clone(), real] {
+        boot(&mut bench, &disks);
+        attest(&mut bench, &ALL);
+        assert_eq!(bench.trusted(), NONE);
+    }
+}
+
+#[test]
+fn a_true_one_stands() {
+    let mut bench = marking();
+    bench.advance(0, A, 1);
+    bench.wait(1_000);
+    let real = bench.disks.clone();
+    attest_unread(&mut bench, &real, &ALL);
+    assert_eq!((bench.trusted(), those(&bench, |store| store.marks.is_exposed)), (ALL.to_vec(), vec![]));
+}
+
 #[test]
 fn a_clean_stop_leaves_no_window() {
     let mut bench = marking();

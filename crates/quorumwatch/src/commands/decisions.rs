@@ -114,9 +114,14 @@ pub async fn attest(AttestArgs { replica, yes, bundle }: AttestArgs) -> anyhow::
     let run = status.recovery.run.filter(|_| may_be_whole).with_context(|| {
         format!("nothing was changed: the store of replica {replica} is known to be empty, damaged or old")
     })?;
+    let unread = status.recovery.marks.failure.as_ref().map_or(String::new(), |cause| {
+        format!(
+            "Its mark, which would expose an image, cannot be reached: {cause}. Mend that first if you can.\n"
+        )
+    });
     ensure!(
         yes,
-        "nothing was changed.\n{}\nTo go on, run this again with --yes",
+        "nothing was changed.\n{unread}{}\nTo go on, run this again with --yes",
         BEFORE_ATTESTING.join("\n")
     );
     ensure!(
