@@ -22,6 +22,6 @@ So the tester's scene asks for two things that exclude each other. It requires t
 | Save the large HTLC, and refuse to forward it | It may be a payment to the node itself, which settles without asking. |
 | Refuse its preimage too | After a restart nothing says which HTLC was over the bound, and a forward's preimage must never be refused. |
 
-**Fix.** Only the opening can prevent it. [The node states the peer's dust limit](../statements.md), and one over 43 R is refused there. The test now expects that, and plays the scene at the highest limit that is allowed.
+**Fix.** Only the opening can prevent it. [The node states the peer's dust limit](../statements.md), and one over 43 R is refused there. Both connectors decline such a peer themselves, whoever funds. The test now expects that, and plays the scene at the highest limit that is allowed.
 
 **Not covered.** A channel that is open already, or whose node states nothing.

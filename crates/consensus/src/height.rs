@@ -8,15 +8,13 @@ use quorum::{AgedHeight, ChainStatus, MAJORITY, REPLICAS, Time};
 const REPORT_KEEPS: Duration = Duration::from_millis(500);
 /// Every height is doubted for a moment after a reorg or a burst of blocks.
 const PASSING_DOUBT: Duration = Duration::from_secs(1);
-/// A longer gap between two ticks is a pause, in which the replica has seen no block.
-const PAUSE: Duration = Duration::from_secs(3);
 
 /// Each replica reports only its own node's height, so a wrong one is forgotten once it is withdrawn.
 #[derive(Default)]
 pub(super) struct Height {
     /// 0 while this replica has no node that it believes.
     pub own: u32,
-    /// The last that it believed, and until when.
+    /// The last that it believed, and since when. A stuck Bitcoin node is believed for hours.
     last_own: Option<(u32, Time)>,
     reports: [Option<(u32, Time)>; REPLICAS],
     /// When any replica last stood by a height.
@@ -26,19 +24,13 @@ pub(super) struct Height {
 impl Height {
     pub fn set_own(&mut self, chain: &ChainStatus, now: Time) {
         self.own = chain.height.filter(|_| !chain.is_height_doubted).unwrap_or(0);
-        if self.own > 0 {
+        if self.own > 0 && self.last_own.is_none_or(|(last, _)| last != self.own) {
             self.last_own = Some((self.own, now));
         }
     }
 
-    pub fn tick(&mut self, now: Time) {
-        if let Some((_, until)) = self.last_own.as_mut().filter(|(_, at)| self.own > 0 && now < *at + PAUSE) {
-            *until = now;
-        }
-    }
-
     pub fn last_own(&self, now: Time) -> Option<AgedHeight> {
-        self.last_own.map(|(height, until)| AgedHeight::new(height, now.saturating_sub(until)))
+        self.last_own.map(|(height, since)| AgedHeight::new(height, now.saturating_sub(since)))
     }
 
     pub fn reported(&mut self, replica: u8, height: u32, now: Time) {

@@ -267,7 +267,6 @@ impl Replica {
     fn tick_roles(&mut self, now: Time) {
         let core = &mut self.core;
         core.now = now;
-        core.height.tick(now);
         if core.liveness.take_ping(now) {
             core.turn_to_next_node();
             replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));

@@ -44,7 +44,7 @@ impl Heights {
     pub fn hear(&mut self, from: u8, pinged_at: Time, height: u32, last: Option<AgedHeight>) {
         let told = &mut self.replicas[usize::from(from)];
         let is_current = height > 0;
-        let tip = if is_current { Some(AgedHeight::new(height, Duration::ZERO)) } else { last };
+        let tip = last.or(is_current.then(|| AgedHeight::new(height, Duration::ZERO)));
         let earlier = told.map(|earlier| Told { is_current, ..earlier });
         *told = tip.map(|tip| Told { tip, at: pinged_at, is_current }).or(earlier);
     }
@@ -89,7 +89,12 @@ impl Heights {
             let tips = all.map(|told| told.tip.older_by(now.saturating_sub(told.at)));
             tips.max_by_key(|tip| (tip.height, Reverse(tip.age()))).filter(|_| now >= self.listens_until)
         };
-        self.current(now).or_else(|| by_age().map(AgedHeight::at_most)).unwrap_or(u32::MAX)
+        // Every replica's Bitcoin node may be stuck, and still pass for fit.
+        let nodes = self.node.map_or(0, |told| told.tip.height);
+        self.current(now)
+            .map(|current| current.max(nodes))
+            .or_else(|| by_age().map(AgedHeight::at_most))
+            .unwrap_or(u32::MAX)
     }
 }
 
@@ -148,7 +153,7 @@ mod tests {
         heights.hear_node(NOW, AgedHeight::new(105, HOUR));
         assert_eq!(heights.at_most(NOW), 117);
         heights.hear(1, NOW, 104, None);
-        assert_eq!([NOW, NOW + HOUR].map(|now| heights.at_most(now)), [104, 129]);
+        assert_eq!([NOW, NOW + HOUR].map(|now| heights.at_most(now)), [105, 129]);
     }
 
     #[test]

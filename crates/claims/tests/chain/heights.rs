@@ -105,6 +105,25 @@ fn a_replica_counts_a_pause_towards_its_heights_age() {
 }
 
 #[test]
+fn the_hours_on_a_stuck_bitcoin_node_count_too() {
+    let (mut world, onward, step) = World::with_a_saved_forward();
+    world.skip(180 * MINUTE);
+    world.go_blind();
+    world.skip(61 * MINUTE);
+    assert!(!world.signs(onward, &step));
+}
+
+#[test]
+fn the_nodes_higher_tip_outranks_replicas_that_are_stuck() {
+    let (mut world, onward, step) = World::with_a_saved_forward();
+    for (blocks, is_in_time) in [(47, true), (48, false)] {
+        world.run(Operation::SetTip(AgedHeight::new(world.height() + blocks, 600 * MINUTE))).unwrap();
+        assert_eq!(world.signs(onward, &step), is_in_time);
+    }
+    assert!(world.run(Operation::SetTip(AgedHeight::new(0, MINUTE))).is_err());
+}
+
+#[test]
 fn beside_replicas_that_have_restarted_blind_the_nodes_tip_decides() {
     let (mut world, onward, step) = World::with_a_saved_forward();
     world.go_blind();
