@@ -73,7 +73,9 @@ pub enum OverLimit {
 /// Why the holder may not offer an HTLC now, or settle a payment. It fails the incoming one back, and nothing closes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Undefended {
-    #[error("the fee wallet holds {held_sat} sat, and would need {needed_sat} sat to defend it")]
+    #[error(
+        "the fee wallet has {held_sat} sat that it could use, and would need {needed_sat} sat to defend it"
+    )]
     FeeWallet { needed_sat: u64, held_sat: u64 },
     #[error("no replica has a current view of the chain, so its incoming channel may be closed")]
     ChainUnknown,
@@ -87,9 +89,7 @@ pub enum Undefended {
         "the holder would offer more small HTLCs on the onward channel than its balance there can confirm"
     )]
     OnwardPadded,
-    #[error(
-        "it has expired at the cluster's height, or is about to, so the node's view of the chain is behind"
-    )]
+    #[error("at the cluster's height it has expired, or leaves no blocks for a close and a claim")]
     Expired,
 }
 

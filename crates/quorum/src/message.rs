@@ -408,7 +408,7 @@ pub enum Refusal {
     BadClosing(SignError),
     #[error("the cluster is proven to have lost updates, so a close could publish a revoked commitment")]
     ClusterBehind,
-    #[error("a forward is declined, which closes nothing: {0}")]
+    #[error("an HTLC is declined, which closes nothing: {0}")]
     Forward(Undefended),
     #[error("the operator has removed this node from the cluster")]
     NodeRemoved,

@@ -39,6 +39,15 @@ struct Admitted {
     last_block: u32,
 }
 
+/// What happens after admission, which it does not count.
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    /// Every payer fills its 50 slots.
+    Padding,
+    /// Forty idle channels, whose closes are promised, are closed at half the insured rate.
+    Closes,
+}
+
 struct Siege {
     world: World,
     dice: ChaCha8Rng,
@@ -46,10 +55,15 @@ struct Siege {
     insured: u64,
     htlcs: BTreeMap<ChannelName, Vec<Htlc>>,
     admitted: Vec<Admitted>,
+    twist: Option<Twist>,
 }
 
 impl Siege {
     fn draw(seed: u64) -> Self {
+        Self::draw_with(seed, None)
+    }
+
+    fn draw_with(seed: u64, twist: Option<Twist>) -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let (setting, calm) = (
             *[20, 200, 200, 200, 500].choose(&mut dice).unwrap(),
@@ -62,8 +76,9 @@ impl Siege {
         let coins = (0..count).map(|_| sat / count * dice.random_range(100 - spread..=100 + spread) / 100);
         let mut world = world_at(calm, &Vec::from_iter(coins));
         // With no closes promised, admission gives the whole wallet away.
+        let promised = *[0, 0, 10_000].choose(&mut dice).unwrap();
         world.insure(MassClose {
-            channels: *[0, 0, 10_000].choose(&mut dice).unwrap(),
+            channels: if twist == Some(Twist::Closes) { 10_000 } else { promised },
             feerate_sat_vb: setting,
         });
         if dice.random_bool(0.3) {
@@ -74,7 +89,7 @@ impl Siege {
             world.open_many(dice.random_range(2..14)).into_iter().map(|id| (id, Vec::new())),
         );
         world.wait(1_000);
-        Self { start: world.height(), world, dice, insured, htlcs, admitted: Vec::new() }
+        Self { start: world.height(), world, dice, insured, htlcs, admitted: Vec::new(), twist }
     }
 
     fn change(&mut self, id: ChannelName, edit: impl FnOnce(&mut Vec<Htlc>)) {
@@ -120,6 +135,15 @@ impl Siege {
         true
     }
 
+    fn pad(&mut self) {
+        for (first, id) in (1_000..).step_by(50).zip(Vec::from_iter(self.htlcs.keys().copied())) {
+            let taken = self.htlcs[&id].iter().filter(|htlc| htlc.direction == Received).count() as u32;
+            let more =
+                Vec::from_iter((taken..50).map(|slot| self.world.htlc(Received, first + slot, 400, 500)));
+            self.change(id, |htlcs| htlcs.extend(more));
+        }
+    }
+
     fn is_won(&self, Admitted { channel, sat, .. }: &Admitted) -> bool {
         self.world.chain.spender(self.world.funding(*channel)).is_some_and(|close| {
             let vout = close.transaction.output.iter().position(|output| output.value.to_sat() == *sat);
@@ -136,6 +160,8 @@ impl Siege {
     /// The wallet is filled to its limit, every peer falls silent, and fees rise. Returns how many HTLCs are worth their
     /// fee, and those of them that are lost.
     fn play(mut self) -> (usize, Vec<u64>) {
+        let idle = self.world.open_many(if self.twist == Some(Twist::Closes) { 40 } else { 0 });
+        self.world.wait(if self.twist.is_some() { 2_000 } else { 0 });
         let (spread, mut declined) = (*[0, 2, 8].choose(&mut self.dice).unwrap(), 0);
         for payment in 0..60 {
             declined += u32::from(!self.offer(payment, spread));
@@ -150,11 +176,23 @@ impl Siege {
         if std::env::var_os("TRACE").is_some() {
             println!("{top} sat/vB from blocks {rises:?}, outage {outage:?}, {:?}", self.admitted);
         }
+        match self.twist {
+            Some(Twist::Padding) => self.pad(),
+            Some(Twist::Closes) => {
+                self.world.set_fees((self.insured / 2) as u32, 1);
+                self.world.wait(2_000);
+                self.world.close(&idle, 6);
+                self.world.mine_slowly_to(self.start + 10);
+            }
+            None => {}
+        }
         let mut pending = std::mem::take(&mut self.admitted);
         pending.retain(|htlc| self.is_worth_its_fee(htlc, top));
         let (worthwhile, mut lost) = (pending.len(), Vec::new());
-        for block in 0.. {
-            if rises.contains(&block) {
+        for block in self.world.height() - self.start.. {
+            if self.twist == Some(Twist::Closes) {
+                self.world.set_fees(top as u32, 1);
+            } else if rises.contains(&block) {
                 let sat_vb = if block >= rises[1] || rises[0] > rises[1] { top } else { top * 2 / 3 };
                 self.world.set_fees(sat_vb as u32, 1);
             }
@@ -188,6 +226,20 @@ fn no_admitted_htlc_is_lost_at_or_under_the_insured_rate() {
 #[test]
 fn premiums_shrink_for_a_close_that_has_no_reservation_too() {
     assert_eq!(Siege::draw(961).play(), (2, vec![]));
+}
+
+fn lost_with(twist: Twist, seeds: [u64; 2]) -> usize {
+    seeds.into_iter().map(|seed| Siege::draw_with(seed, Some(twist)).play().1.len()).sum()
+}
+
+#[test]
+fn an_htlc_that_is_worth_its_padded_close_is_won_though_every_payer_pads() {
+    open_bug::expect_failure!("padding-empties-the-wallet", lost_with(Twist::Padding, [5, 9]), right: 0, today: 1..);
+}
+
+#[test]
+fn promised_closes_leave_a_small_wallet_what_its_htlcs_are_insured_with() {
+    open_bug::expect_failure!("ordered-closes-spend-the-insurance", lost_with(Twist::Closes, [0, 2]), right: 0, today: 1..);
 }
 
 #[test]
