@@ -39,13 +39,15 @@ struct Admitted {
     last_block: u32,
 }
 
-/// What happens after admission, which it does not count.
+/// What else happens.
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
     /// Every payer fills its 50 slots.
     Padding,
     /// Forty idle channels, whose closes are promised, are closed at half the insured rate.
     Closes,
+    /// The payments only begin 2 s later, as they do with the others.
+    Pause,
 }
 
 struct Siege {
@@ -184,7 +186,7 @@ impl Siege {
                 self.world.close(&idle, 6);
                 self.world.mine_slowly_to(self.start + 10);
             }
-            None => {}
+            Some(Twist::Pause) | None => {}
         }
         let mut pending = std::mem::take(&mut self.admitted);
         pending.retain(|htlc| self.is_worth_its_fee(htlc, top));
@@ -226,6 +228,17 @@ fn no_admitted_htlc_is_lost_at_or_under_the_insured_rate() {
 #[test]
 fn premiums_shrink_for_a_close_that_has_no_reservation_too() {
     assert_eq!(Siege::draw(961).play(), (2, vec![]));
+}
+
+#[test]
+fn a_claim_by_preimage_whose_coin_was_taken_is_not_given_up_as_pinned_in_its_last_block() {
+    assert_eq!(Siege::draw(50_174).play(), (10, vec![]));
+}
+
+#[test]
+fn the_premiums_of_the_last_blocks_leave_every_admitted_htlc_a_coin() {
+    let lost = Siege::draw_with(2_092, Some(Twist::Pause)).play().1.len();
+    open_bug::expect_failure!("last-premiums-leave-crumbs", lost, right: 0, today: 1);
 }
 
 fn lost_with(twist: Twist, seeds: [u64; 2]) -> usize {
