@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::json;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -115,10 +116,12 @@ impl Scene {
 async fn a_running_agent_keeps_its_replica_under_another_hosts_bundle() {
     let mut scene = Scene::new().await;
     let before = scene.turn().await;
-    scene.agent.site.bundle = scene.bundle("host1");
+    let (own, other) = (scene.bundle("host0"), scene.bundle("host1"));
+    let swap = || renameat_with(CWD, &own, CWD, &other, RenameFlags::EXCHANGE).unwrap();
+    swap();
     let fault = Some("its host has the bundle of host1".to_owned());
     assert_eq!(scene.turn().await, Running { fault, ..before.clone() });
-    scene.agent.site.bundle = scene.bundle("host0");
+    swap();
     assert_eq!(scene.turn().await, before);
 }
 
