@@ -1,0 +1,54 @@
+# Where the time goes
+
+This table comes before any choice of what to speed up, and is made again after each big change.
+
+## The method
+
+`scripts/time_table.py` plays new, skewed traffic over 40,000 channels on five replicas, with TLS and flushes on and every answer checked. It ran for 24 s at the brief's 3,000 updates a second, and for 12 s at 15,000.
+The machine was a 32-core AMD EPYC virtual machine that ran nothing else. **All five replicas shared it and its one disk**, so there is no network in these figures, and no slower machine.
+Release 0.6.0 and 652dbe0e took turns, three runs each. A cell is the median, in ms. The first 2 s are left out of the waits.
+
+The limit is counted in two ways, by [the two programs](roofline.md) that ran between those turns. The *floor* is one round trip and one flush on three of five. The *yardstick* adds TLS and our signer's curve work, which no design can leave out.
+
+## The table
+
+| | floor | yardstick | 0.6.0 | 652dbe0e |
+| --- | --- | --- | --- | --- |
+| **3,000 a second:** half are saved by | 0.59 | 1.05 | 2.41 | 2.61 |
+| 90% by | | | 3.17 | 3.54 |
+| 99% by, with the best and worst run | 0.94 | 2.26 | 4.20 (4.10–4.55) | 4.86 (4.42–5.21) |
+| the last by | | | 8.1 | 9.6 |
+| phase, mean and bound on the p99: in the writer's queue | | | 0.05, 0.7 | 0.19, 1.4 |
+| the third flush's answer | | | 2.06, 4.0 | 2.11, 4.0 |
+| beside it, the check | | | 1.04, 2.8 | 1.14, 2.8 |
+| beside it, the signatures | | | 1.08, 2.8 | 1.16, 2.8 |
+| one flush of log and witness, on the quickest and slowest replica | | | 0.98–1.00 | 0.97–0.99 |
+| the slowest 1% that stood behind their own channel | | | 13% | 14% |
+| **15,000 a second:** half are saved by | 0.62 | 1.35 | 5.63 | 6.07 |
+| 90% by | | | 8.74 | 9.25 |
+| 99% by, with the best and worst run | 0.96 | 5.70 | 13.9 (12.4–18.7) | 14.2 (11.5–18.2) |
+| the last by | | | 40 | 33 |
+| phase: in the writer's queue | | | 0.47, 4.0 | 0.69, 4.0 |
+| the third flush's answer | | | 3.73, 8.0 | 4.08, 8.0 |
+| beside it, the check | | | 2.67, 11.3 | 2.99, 11.3 |
+| beside it, the signatures | | | 2.64, 11.3 | 2.96, 11.3 |
+| one flush, on the quickest and slowest replica | | | 1.19–1.21 | 1.19–1.22 |
+| the slowest 1% that stood behind their own channel | | | 57% | 71% |
+
+What 0.6.0's threads did, over the whole steady run, by the kernel's accounts and by sampling their state:
+
+| thread | 3,000 a second | 15,000 a second |
+| --- | --- | --- |
+| each replica's flusher | 27% computing, 38% on disk, 23% waiting for a core | 28%, 34%, 22% |
+| each replica's I/O thread, which receives, decides and sends | 24% running, 14% waiting for a core | 59%, 6% |
+| each of 40 workers | 6% running, 2% waiting for a core | 33%, 6% |
+
+The rest of each is waiting for work.
+
+## What it says
+
+- **At 3,000 a second the p50 is 2.5 times the yardstick's and the p99 2.2 times,** so neither is within twice the limit. At 15,000 they are 4.5 and 2.5 times.
+- **The replicas mostly wait, so it is their coordination that must change.** The cores are largely idle, but a flusher is free only an eighth of the time. An update waits out the flush that is under way and then its own, and each is two flushes in series.
+- **No replica is a straggler.** The five flush within 3% of each other.
+- **The last updates are last because they wait for others.** They have 2.4 HTLCs against 2.0, so it is not their work. At 15,000 most stand behind their own channel's previous update. At 3,000 a quarter of them fall in 1% of the time, so short common stalls matter too. Those were not traced.
+- **The fixes since 0.6.0 cost a sixth of the p99 at 3,000 a second,** in each of three pairs by 8 to 16%. Most of it is in the writer's queue. By reading, it is [the insured rate](insured-rate.md): a wallet that is short at that rate makes the writer ask which offers are forwards.
