@@ -16,7 +16,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [shares](shares.md) | Replicas share a key, and the answers are locked under it | Sharing the secret itself has all five spend 280 µs on a check before they answer |
 | [births](births.md) | A cluster is bootstrapped once, and its keys derive from that birth | The old rule signs a revoked state in 8 steps |
 | [replace](replace.md) | Without three trusted peers, a lost store counts only on the operator's word | Two unmounted disks and one zeroed block signed a revoked state |
-| [proofs](proofs.md) | A later receipt or secret stops all our commitments, until three stores return or the operator decides | The replicas held the evidence, and published a revoked state |
+| [proofs](proofs.md) | A later receipt or secret stops all our commitments | The replicas held the evidence, and published a revoked state |
 | [exclusion](exclusion.md) | Survivors exclude a replica that is away for 10 minutes, or on the operator's word | Stalled time in repairs of hours falls from 36.1% to 18.5%. With 25 s it is 16.6%, but a moving partition stalls 34.7% and not 0 |
 | [fencing](fencing.md) | Every message carries the newest epoch, and no node's word raises a vector | One ping could stop the cluster for good |
 | [closing](closing.md) | "No state" is voted on like any other choice | Without the vote, two freezes differ in 10 steps |
@@ -33,8 +33,11 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [fee-share](fee-share.md) | The node declares its share of a fee, and a channel's limits are fixed at its opening | Histories that need opposite verdicts have the same commitments |
 | [named-votes](named-votes.md) | A full replica's vote names a saved state by its digest | Naming a tail too leaves a channel with no close in the model |
 | [salvage](salvage.md) | A proven loss makes the stores lost, and no command overrides that | Setbacks and `accept-loss` had nine open bugs |
-| [dated-lives](dated-lives.md) | Incarnations and a new writer's epoch count on from the date | Nothing else ranks whole images above the real disks |
+| [dated-lives](dated-lives.md) | Incarnations count on from the date | Nothing else ranks whole images above the real disks |
 | [kept-shares](kept-shares.md) | A tail that gives way leaves its shares behind, and three of one attempt prove the update | Without the count, 65 of 200 restores sign a revoked state |
+| [marks](marks.md) | After a blackout, three stores must be vouched for by a mark outside the machines | Three rounds of merging histories had left seven bugs that publish a revoked state or lose data |
+| [heights](heights.md) | A height grows old, and is never unknown | Three guesses at whose payment an offer is had each left a loss |
+| [statements](statements.md) | The node states its new offers and its peer's dust limit | The commitments alone cannot show either |
 | [rations](rations.md) | On half-full disks the writer is slow to sign for HTLCs that nothing has paid for | A flood on 48 channels stops with a third of the disk free |
 | [crates](crates.md) | The protocol's types, its two sides and its policy are four crates | The simulator's runs are the same, event for event |
 
@@ -50,6 +53,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [slow-start](slow-start.md) | After a reboot a replica listened before it had checked its history, which [sound-data](sound-data.md) undoes | With one slow disk, service resumes in 1.17 to 1.27 s, against 2.7 to 5.7 |
 | [recovery](recovery.md) | A rejoin gets a head start on the backlog | The third replica was trusted after 0.8 and 2.0 s, against 1.3 and 14.6 |
 | [durable-witness](durable-witness.md) | A file on a second disk exposes a restored store, even after a reboot | Trusting it after a reboot cuts stalls from 10 to 30% to 0.1%, but one whole image could then publish a revoked state |
+| [bucket](bucket.md) | Marks go to an S3-compatible bucket by conditional puts, or to a folder | 100 blackouts resumed by themselves, and 100 restores signed nothing |
 | [static-backup](static-backup.md) | Each node keeps a file of its channels, and payment keys come from 1,000 fixed ones | The earlier backup recovered nothing once five stores were lost |
 | [recover](recover.md) | The claims engine runs with no cluster, and a signer that accepts no certificate | The balances of 1,000 channels came back to the satoshi, less fees |
 | [reserve-room](reserve-room.md) | A full replica logs no more of a channel's states than it has reserved for | 60 closes of grown channels log 0.2 MB, against 8 |
@@ -72,7 +76,10 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [siblings](siblings.md) | Clusters recognise each other's closes, and each assumes that the others have its backlog | 10,000 closes in two clusters at 1.39 times the least fee, as in one |
 | [held-change](held-change.md) | A transaction that a peer can pin holds only its reservation and the surplus | Of 3,000 sieges of a short wallet none loses a reserved HTLC, against 12 |
 | [mass-cheat-work](mass-cheat-work.md) | Preimages are saved together, and a block ends no turn for a penalty just sent | Signing was only 4% of the CPU. The watchers' own fell by half |
-| [late-closes](late-closes.md) | Not made yet: far HTLCs should yield to a promised close | With CPU to spare, 3,530 of 10,000 closes are late, and none without reservations |
+| [late-closes](late-closes.md) | Far HTLCs yield to a promised close | With CPU to spare, 3,530 of 10,000 closes are late, and none without reservations |
+| [room-in-blocks](room-in-blocks.md) | Claims with days left wait while closes need the blocks | Without that, 549 of 10,000 closes were late |
+| [closes-before-updates](closes-before-updates.md) | Peers have a thread of their own, and updates give way to closes | In overload 50 of 50 cheats are punished in two blocks, where most were late |
+| [insured-rate](insured-rate.md) | An HTLC is admitted only if the wallet can win it at one insured rate | What runs out is coins, and a spike after admission cannot be declined |
 | [channel-stories](channel-stories.md) | A transaction is ours by its witness, and the tombstone keeps the story | A new sweep address had zeroed a channel's total |
 
 ## Many nodes and pools
@@ -94,6 +101,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 
 | file | decision | what settled it |
 | --- | --- | --- |
+| [time-table](time-table.md) | Where an update's wait goes, beside the hardware's limit | The replicas mostly wait for flushes in series, and none is a straggler |
 | [roofline](roofline.md) | One replica checks and signs, and replicas report their load | With a zone down the p99 at 15,000/s fell from 97 to 50 ms in one experiment, and from 44 to 40 in another. 40,000/s was missed |
 | [signature-duties](signature-duties.md) | The five do not all check and sign | 94 to 100 s of CPU, against 290 to 299 with all five |
 | [signature-cost](signature-cost.md) | Our own builder, which uses the secrets that we know | 12% off a check and 18% off signing, beside LDK's |
@@ -115,6 +123,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | --- | --- | --- |
 | [ldk](ldk.md) | The signer keeps an outbox, and refuses a revocation that skipped it | Without the outbox, payments stuck after 66 of 200 |
 | [ldk-store](ldk-store.md) | The cluster is the node's store, and takes only the manager's changed bytes | 6,900 bytes a commit, against 3,240,000. Twice LDK's speed was missed |
+| [ldk-one-store](ldk-one-store.md) | An LDK node keeps its store in the cluster | With its own store a claimed payment could be lost, with no possible fix |
+| [ldk-claims](ldk-claims.md) | A claim is saved before LDK makes it | Each other order of the two effects had its bug |
+| [ldk-declines](ldk-declines.md) | LDK declines one HTLC as it arrives | Raised deltas let one payer stop all forwards |
 | [fleet](fleet.md) | Forty LDK routers, each with its own cluster, on five shared machines | 750 payments a second, at 24 KB of log each against 220. The hop's and the cluster's waits were missed |
 | [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four more faults |
 | [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
