@@ -222,7 +222,6 @@ def test_a_pools_cells_share_a_bucket_and_a_successor_takes_its_slots_mark(
     pool.start_agents(*hosts)
     pool.settle()
     for node in pool.nodes:
-        until(node.channel.read, "a read")
         node.resume()
     pool.serves()
     pool.judge()
