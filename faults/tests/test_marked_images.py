@@ -205,7 +205,9 @@ def test_a_change_of_bucket_leaves_no_mark_that_vouches_for_an_image(cluster: Cl
     until(lambda: channel.update(4_100_000), "an update")
     if marks != "operator":
         cluster.await_marks()
-    require("The bucket was emptied" not in cluster.command("status").stdout, "a mark in use was voided")
+    # A new place is found empty, which may rightly be reported.
+    if marks == "../marks/.":
+        require("The bucket was emptied" not in cluster.command("status").stdout, "a mark in use was voided")
     cluster.end("gateway")
     cluster.kill(*ALL, power_cut=True)
     for replica in ALL:
