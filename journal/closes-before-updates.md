@@ -13,6 +13,9 @@ On a calm 32-core EPYC, with each replica pinned to one core:
 | --- | --- | --- | --- |
 | 0.6.0, three runs | 36.4 to 36.7 s | none | 30 to 50, in 6 blocks |
 | peers on a thread of their own, three runs | 4.2 to 29.9 s | all, in 2 to 4 blocks | all, in 2 |
+| and signatures give way to reading, three runs | 1.2 to 2.1 s | all, in 2 | all, in 2 |
+| and, as a trial, every writer always repeats one duty at a time and pings every 400 ms in a long call | 0.8 to 1.0 s | all, in 2 | all, in 2 |
+| or quiet writers repeat less only while duties are slow, and ping every 200 ms | 1.1 to 2.5 s | all, in 2 | all, in 2 |
 
 **One thread read every socket.** A peer's socket, and the replica's messages to itself, each got one turn among a thousand. A freeze needs four round trips, and each broadcast one more.
 Now the nodes' writers have that thread to themselves.
@@ -32,6 +35,10 @@ On three cores for all five replicas, with 500 nodes and 500 closes:
 Workers that are always nice would lose their core while they hold the replica's lock, and would give way to any other program on the host. A worker cannot get its priority back either. So it hands only the computing to a low thread, and only while the reader is behind.
 Pausing the workers would do the same on one core, but would also pause them on many, where that gains nothing.
 
+The trial's thrift would have a quiet node wait 2 s for one slow replica in a calm cluster. So only a writer for which every replica is slow is thrifty.
+
+At 3,000 updates a second over 40,000 channels, with a pause, two kills, rising fees and 60 cheats, one run on 32 cores had all 10,000 closes in six blocks, at 1.03 times the least fee. Its slowest freeze took 1.0 s.
+
 ## Work that need not be done
 
 | change | gain, by itself |
@@ -46,5 +53,6 @@ One sum for all distant HTLCs would let a small near one take the last money fro
 
 ## What is left
 
-Updates suffer in such a surge, since each writer's retries add to the load. That is the writers' to mend.
+Updates in such a surge got worse. While the closes go out, 0.6.0 saved 1,000 to 1,800 a second and closed nothing. These builds save 40 to 570, and the median wait went from 12 to 16 s to between 10 and 35.
+With all five replicas on one core, [a mass close got later](bugs/plans-starve-closes.md).
 A short wallet with tens of thousands of channels whose HTLCs are all within 162 blocks still has them visited before a plan.

@@ -23,6 +23,7 @@ Every claim went out as soon as it could, and premiums were to put them in order
 Two blocks are what a penalty can wait. They are also what the recommended wallet was sized for, and about what Bitcoin Core relays in a block's time.
 
 The cost is slack: replicas that all stall for over a block's time now leave the second block after it short, where the usual wallet had three blocks out. With six blocks in two bursts of three, 1,780 of 10,000 closes are late, and none without the limit. Bursts of two cost nothing.
+It may also be why [five replicas on one core got later](bugs/plans-starve-closes.md).
 We chose the penalty's promise, since a cheater can aim at it, and Core could not relay a third block of closes in time for such a burst.
 
 ## Wrong guesses

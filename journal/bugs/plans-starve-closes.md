@@ -1,9 +1,9 @@
-# With all five replicas on one core, a third of 10,000 closes are late
+# With all five replicas on one core, up to two fifths of 10,000 closes are late
 
-- State: fixed
+- State: seen
 - Harm: money
 - Found by: a review
-- Test: `replicas_that_can_send_a_third_more_than_blocks_take_have_every_close_in_time` and `a_sender_that_is_getting_on_has_one_helper_in_the_last_block` in `crates/claims/tests/chain/hurried.rs`, and `planning_takes_no_more_work_with_more_claims` in `crates/claims/src/broadcaster/pace.rs`
+- Test: none for what is left. For the mended part, `replicas_that_can_send_a_third_more_than_blocks_take_have_every_close_in_time` and `a_sender_that_is_getting_on_has_one_helper_in_the_last_block` in `crates/claims/tests/chain/hurried.rs`, and `planning_takes_no_more_work_with_more_claims` in `crates/claims/src/broadcaster/pace.rs`
 
 **How it showed.** With five replicas on one core, 10,000 closes missed their six blocks, although the core was enough for the signing.
 
@@ -13,4 +13,13 @@
 
 **The rest.** On one core, still only 6,493 confirmed in seven blocks that were 5 s apart. Plans took 4% of it. With no updates the last freeze took 5.4 s, and with 300 a second it took 37.7, while a quarter of the children that were sent were refused.
 
-**Fix.** [Freezes go ahead of updates, and much of the work is gone](../closes-before-updates.md).
+**Tried.** [Freezes go ahead of updates, and much of the work is gone](../closes-before-updates.md). That made this scene worse. On one core of a calm EPYC, with 300 updates a second and blocks 5 s apart, in alternating runs:
+
+| build | closes confirmed in seven blocks | blocks | last freeze | fees over the least |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | all, three times | 5, 6 and 7 | 8.9 to 13.1 s | 1.23 to 1.25 |
+| with those changes | all, 6,156 on a noisy host, and 9,913 | 7 or more | 8.7 to 12.6 s | 1.31 to 1.37 |
+
+The cause is not traced. The likeliest is that [only 1.9 blocks of closes are out](../room-in-blocks.md): replicas that take over 5 s to read a block and send again then leave the next ones short. With blocks ten minutes apart that takes an outage.
+
+**Left to try.** Sending the closes beyond that limit at barely the going rate, where a penalty can still pass them. Or lifting the limit on a replica that was slow after the last block.
