@@ -45,7 +45,6 @@ At 3,000 updates a second over 40,000 channels, with a pause, two kills, rising 
 | --- | --- |
 | The sender tells the others its child's txid, and the watch for withdrawals skips the coins that claims hold | 10,000 closes had over 50,000 transactions read back from the mempool, and now under 20,000. We had blamed the deputies, but 43,690 of them were that watch's |
 | A busy sender gets one helper in a last block, who starts from the far end | Four raced each other for the same claims |
-| [At most 1.9 blocks of closes are out](room-in-blocks.md) | 12,276 packages for 10,000 closes |
 | A close takes no coin from its own node's equal | [4,108 children for 1,200 closes](bugs/close-pays-for-coins-that-are-gone.md), and now under 1,400 |
 | HTLCs with over 162 blocks left are running sums | A short wallet's ledger took 114 ms before each plan with 40,000 channels, and 3.1 s on a starved machine. It now visits only the closing and near ones |
 
@@ -54,5 +53,5 @@ One sum for all distant HTLCs would let a small near one take the last money fro
 ## What is left
 
 Updates in such a surge got worse. While the closes go out, 0.6.0 saved 1,000 to 1,800 a second and closed nothing. These builds save 40 to 570, and the median wait went from 12 to 16 s to between 10 and 35.
-With all five replicas on one core, [a mass close got later](bugs/plans-starve-closes.md).
+With all five replicas on one core, [a mass close got later](bugs/plans-starve-closes.md). All these runs also had a [limit on the closes that are out](room-in-blocks.md), which is gone.
 A short wallet with tens of thousands of channels whose HTLCs are all within 162 blocks still has them visited before a plan.

@@ -18,16 +18,13 @@ Every claim went out as soon as it could, and premiums were to put them in order
 | One child for 32 commitments | Would save 19% of the weight, but any one peer could void it. Not built |
 | A fee coin pays for the thin penalty | Turns its gain into a loss, when coins are fewest. Not built |
 | Leave a tenth of each block free | Takes the mass close to 6.1 blocks. Not built |
-| **At most 1.9 blocks of closes are out** | The thin penalty is in time. None of the 10,000 is late, and 17,214 packages are sent |
+| At most 1.9 blocks of closes are out | Built, and taken out. The thin penalty is in time. None of the 10,000 is late, and 17,214 packages are sent |
 
-Two blocks are what a penalty can wait. They are also what the recommended wallet was sized for, and about what Bitcoin Core relays in a block's time.
-
-The cost is slack: replicas that all stall for over a block's time now leave the second block after it short, where the usual wallet had three blocks out. With six blocks in two bursts of three, 1,780 of 10,000 closes are late, and none without the limit. Bursts of two cost nothing.
-It may also be why [five replicas on one core got later](bugs/plans-starve-closes.md).
-We chose the penalty's promise, since a cheater can aim at it, and Core could not relay a third block of closes in time for such a burst.
+Two blocks are what a penalty can wait, but that limit cost the closes their slack. With six blocks in two bursts of three, 1,780 of 10,000 were late, and none without it. [Five replicas on one core](bugs/plans-starve-closes.md) got later too, perhaps for the same reason.
+The six blocks are a main promise, and the thin penalty loses no money by waiting. So the limit was taken out, and that bug is open again. Commit cbebfff7 has it.
 
 ## Wrong guesses
 
 - The closes that give way first bid 2% over the going rate, as before. A penalty that cannot pass the older, dearer ones bids those same 2%, and lost the tie. They now bid 1%.
-- Equal closes first got room in the order of their ids, and coins by the value of their HTLCs. Some with room then had no coin, and closes with HTLCs came last, where the twentieth that they hold back put 703 of 10,000 under a jump in fees. Both now go by value.
-- Counting each sibling as having our backlog, as the premiums do, would let one large cluster among twelve send only a sixth of a block. So the limit of 1.9 blocks counts our own closes alone.
+- Equal closes first got room in the order of their ids, and coins by the value of their HTLCs. Some with room then had no coin, and closes with HTLCs came last, where the twentieth that they hold back put 703 of 10,000 under a jump in fees. Both then went by value.
+- Counting each sibling as having our backlog, as the premiums do, would let one large cluster among twelve send only a sixth of a block. So the limit of 1.9 blocks counted our own closes alone.

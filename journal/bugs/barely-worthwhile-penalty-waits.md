@@ -1,6 +1,6 @@
 # A revoked output that is only just worth its fee waits behind closes of ours that were out before the cheat
 
-- State: fixed
+- State: open
 - Harm: late penalty
 - Found by: an independent reader of the manual
 - Test: `such_a_penalty_is_in_time_behind_closes_that_were_out_before_the_cheat` and `the_largest_mass_close_leaves_such_a_penalty_its_third_block` in `crates/claims/tests/chain/backlogs.rs`
@@ -11,8 +11,10 @@
 
 **Tried.** [A penalty's last reserve goes into passing the closes](small-htlcs-behind-closes.md), and unsent closes with two blocks to spare bid under it. That left the closes that were out already, and those with no block to spare.
 
-**Fix.** Closes cannot be taken back, so [at most 1.9 blocks of them are out](../room-in-blocks.md), and those for the penalty's third block bid under it. Behind 11,500 closes such a penalty took five blocks, and now takes at most three.
+**Mended in part.** Unsent closes with no block to spare also bid under it, for its third block.
 
-**Not built.** A fee coin could pay the difference. That would turn a gain of about 1,600 sat for each output into a loss, when the wallet is shortest.
+**A fix that was taken out.** With [at most 1.9 blocks of closes out](../room-in-blocks.md), the penalty was in time behind 11,500 closes, where it takes five blocks. But closes were then late after a burst of blocks. Commit cbebfff7 has it.
 
-**Limit.** A sibling does not know of the penalty, so its closes do not give way. The wait loses no money, since the cheater can take these outputs only after its delay.
+**Bound.** The first block with room takes it. The wait loses no money, since the cheater can take these outputs only after its delay.
+
+**Left to try.** Sending the closes beyond two blocks at barely the going rate, and raising them in their turn. Or a fee coin could pay the difference, which turns a gain of about 1,600 sat for each output into a loss.
