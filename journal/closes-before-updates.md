@@ -33,6 +33,7 @@ On three cores for all five replicas, with 500 nodes and 500 closes:
 | **updates' signatures at nice 10, only while a round takes over 100 ms** | 0, and the slowest freeze took 0.6 s |
 
 Workers that are always nice would lose their core while they hold the replica's lock, and would give way to any other program on the host. A worker cannot get its priority back either. So it hands only the computing to a low thread, and only while the reader is behind.
+At first any long round counted. On a machine that other programs had filled, that only handed them the workers' share, so it now takes 128 connections too.
 Pausing the workers would do the same on one core, but would also pause them on many, where that gains nothing.
 
 The trial's thrift would have a quiet node wait 2 s for one slow replica in a calm cluster. So only a writer for which every replica is slow is thrifty.

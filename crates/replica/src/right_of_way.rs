@@ -19,6 +19,9 @@ const LONG_ROUND: Duration = Duration::from_millis(100);
 /// So that giving way does not end just because it has worked.
 const HOLD: Duration = Duration::from_secs(1);
 
+/// With fewer connections, a long round shows that other programs have the cores. Giving way would only help those.
+const CROWD: usize = 128;
+
 pub(crate) struct RightOfWay {
     pace: Mutex<Pace>,
     /// A thread cannot get its priority back, so a worker waits for one of these.
@@ -28,14 +31,16 @@ pub(crate) struct RightOfWay {
 struct Pace {
     next_look: Instant,
     behind_until: Instant,
+    is_crowded: bool,
 }
 
 impl Pace {
     fn is_behind(&self, now: Instant) -> bool {
-        now < self.behind_until || now > self.next_look + LONG_ROUND
+        self.is_crowded && (now < self.behind_until || now > self.next_look + LONG_ROUND)
     }
 
-    fn look(&mut self, now: Instant) {
+    fn look(&mut self, now: Instant, connections: usize) {
+        self.is_crowded = connections >= CROWD;
         if now > std::mem::replace(&mut self.next_look, now + LOOK_EVERY) + LONG_ROUND {
             self.behind_until = now + HOLD;
         }
@@ -47,13 +52,17 @@ impl RightOfWay {
         let low = ThreadPoolBuilder::new().num_threads(workers).thread_name(|_| "late-worker".to_owned());
         let low = low.start_handler(|_| lower_priority()).build().map_err(io::Error::other)?;
         let now = Instant::now();
-        Ok(Self { pace: Mutex::new(Pace { next_look: now + HOLD, behind_until: now }), low })
+        Ok(Self {
+            pace: Mutex::new(Pace { next_look: now + HOLD, behind_until: now, is_crowded: false }),
+            low,
+        })
     }
 
     /// To be run on the thread that reads the nodes, where it waits for its turn like any socket.
     pub async fn watch(&self) -> ! {
         loop {
-            self.pace.lock().look(Instant::now());
+            let connections = tokio::runtime::Handle::current().metrics().num_alive_tasks();
+            self.pace.lock().look(Instant::now(), connections);
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
@@ -72,19 +81,23 @@ mod tests {
     #[test]
     fn a_long_round_counts_while_it_lasts_and_for_a_second_after() {
         let began = Instant::now();
-        let (mut pace, at) =
-            (Pace { next_look: began, behind_until: began }, |ms| began + Duration::from_millis(ms));
-        pace.look(at(90));
+        let (mut pace, at) = (Pace { next_look: began, behind_until: began, is_crowded: false }, |ms| {
+            began + Duration::from_millis(ms)
+        });
+        pace.look(at(90), CROWD);
         assert_eq!([200, 300].map(|ms| pace.is_behind(at(ms))), [false, true]);
-        (400..1_500).step_by(50).for_each(|ms| pace.look(at(ms)));
+        (400..1_500).step_by(50).for_each(|ms| pace.look(at(ms), CROWD));
         assert_eq!([1_350, 1_450].map(|ms| pace.is_behind(at(ms))), [true, false]);
+        pace.look(at(2_000), CROWD - 1);
+        assert!(!pace.is_behind(at(2_500)));
     }
 
     #[test]
     fn work_moves_to_a_low_thread_only_while_the_reader_is_behind() {
         let (way, hour) = (RightOfWay::new(1).unwrap(), Instant::now() + Duration::from_secs(3600));
         let is_low = || way.give(|| std::thread::current().name() == Some("late-worker"));
-        way.pace.lock().next_look = hour;
+        way.pace.lock().look(hour, CROWD);
+        way.pace.lock().behind_until = Instant::now();
         assert!(!is_low());
         way.pace.lock().behind_until = hour;
         assert!(is_low());
