@@ -16,6 +16,7 @@ On a calm 32-core EPYC, with each replica pinned to one core:
 | and signatures give way to reading, three runs | 1.2 to 2.1 s | all, in 2 | all, in 2 |
 | and, as a trial, every writer always repeats one duty at a time and pings every 400 ms in a long call | 0.8 to 1.0 s | all, in 2 | all, in 2 |
 | or quiet writers repeat less only while duties are slow, and ping every 200 ms | 1.1 to 2.5 s | all, in 2 | all, in 2 |
+| **the same, with pings every 400 ms** | 0.8, 0.9 and 2.5 s | all, in 2 | all, in 2 |
 
 **One thread read every socket.** A peer's socket, and the replica's messages to itself, each got one turn among a thousand. A freeze needs four round trips, and each broadcast one more.
 Now the nodes' writers have that thread to themselves.
@@ -53,6 +54,6 @@ One sum for all distant HTLCs would let a small near one take the last money fro
 
 ## What is left
 
-Updates in such a surge got worse. While the closes go out, 0.6.0 saved 1,000 to 1,800 a second and closed nothing. These builds save 40 to 570, and the median wait went from 12 to 16 s to between 10 and 35.
+Fewer updates are saved at the height of such a surge. While the closes go out, 0.6.0 saved 1,000 to 1,800 a second and closed nothing. The last build saves 80 to 630, though its waits are shorter: 10 to 13 s at the median against 12 to 16, and 25 to 28 s at the p99 against 38. One run in three still has a freeze of over 2 s.
 With all five replicas on one core, [a mass close got later](bugs/plans-starve-closes.md). All these runs also had a [limit on the closes that are out](room-in-blocks.md), which is gone.
 A short wallet with tens of thousands of channels whose HTLCs are all within 162 blocks still has them visited before a plan.
