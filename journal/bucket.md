@@ -61,4 +61,6 @@ With the rule in, 11 of 199 scenes with reboots or restores failed. Nine ended i
 
 It saved 60,670 updates, and 96 of the cuts took the gateway too. The longest blackout was the first, which met the server's slow start.
 
+Two more runs of 50 and 50, side by side on the finished rule with seeds 2 and 3, passed too, with 59,837 updates. Their medians were 1.9 s and 6.2 s. No run has failed.
+
 Its limits: the load is four channels from Python, the bucket is never cut, and the replicas are killed just before their disks, so no flush is cut in the middle. The simulator covers the last two.
