@@ -189,7 +189,8 @@ impl Rejoin {
         // After `replace` no real disk is awaited, and its peers' rejoins need its pages.
         let lack = self.quorum_once_readmitted(core).err();
         match lack.filter(|_| !core.trusted.is_replaced()) {
-            None => (self.progress_at, self.sweep) = (core.now, new_life(core)),
+            // Only an attested store gets as far as the claims, and a peer may need its pages before it makes one.
+            None | Some(Lack::Claims) => (self.progress_at, self.sweep) = (core.now, new_life(core)),
             Some(Lack::Pages) => await_pages(core, &mut self.sweep),
             Some(lack) => {
                 self.note(core, lack);
