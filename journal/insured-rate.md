@@ -83,6 +83,14 @@ Admission could also ask that an HTLC be worth its commitment with every slot fu
 `crates/claims/tests/chain/insured.rs` fills a drawn wallet with payments and forwards until admission declines, silences every peer, and raises fees, most often to exactly the insured rate. Three in ten also have an outage that leaves two to five blocks.
 The first thousand lost one HTLC. A close that only our balance paid for was not counted when premiums were sized, so three closes bid 1.7 times the rate and left their claims five crumbs.
 
+The aim was no loss in 20,000. We ran 14,833 more, with 104,134 HTLCs that were worth their fee, and **12 lost some**. Two of those were [a displaced claim that seemed pinned](bugs/displaced-claim-seems-pinned.md), and are won now.
+The other ten are [open](bugs/last-premiums-leave-crumbs.md): seeds 10738, 11133, 11146, 13097, 20932, 31204, 32610, 32959, 52558 and 52938. Each had an outage that left two to four blocks. None without an outage lost anything.
+
+### The cost to updates
+
+At 3,000 updates a second over 40,000 channels, the median went from 2.41 to 2.61 ms, and p99 from 4.20 to 4.86, all of it in the writer's queue. That is for the whole release, and the cause is computed, not measured.
+A step whose offers the wallet cannot cover first asks a majority whether they are forwards. That load's wallet covered about 16,000 channels with an offer, and now covers 2,300, so about half of its updates pay that round trip.
+
 ## A short wallet
 
 Above the insured rate a wallet can still be short, and [kept as little as 81%](bugs/short-wallet-keeps-under-nine-tenths.md) of the best choice. Each row adds to the one before, over the same drawn scenes under flat fees.

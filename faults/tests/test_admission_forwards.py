@@ -82,9 +82,9 @@ def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int, sat: int = 100_000
 
 
 def test_forwards_of_a_calm_are_declined_or_claimed_at_the_insured_rate(cleanup: ExitStack) -> None:
-    made, lost = lost_in_a_rise(cleanup, 27, 200)
-    # The manual asks 58,000 sat of the wallet for each, and a payer leaves a quarter as much to others.
-    require(84 <= made < 483, f"a wallet of 6,750,000 sat admitted {made} forwards")
+    made, lost = lost_in_a_rise(cleanup, 32, 200)
+    # The fourth 21 need 6,350,000 sat of the 7,560,000 that the coins are worth, and the fifth 7,850,000.
+    require(84 <= made <= 105, f"a wallet of 8,000,000 sat admitted {made} forwards")
     require(not lost, f"{lost} HTLCs that are worth their fee are unclaimed at their expiry")
 
 
