@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options tried, their numbers
 machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has a file for each bug, whether open, fixed or a stated limit: who found it, how it showed, its cause, its fix or what was tried, and its test.
-[open-work](open-work.md) says what is left to do, and [unreleased-work](unreleased-work.md) what the history holds beside the releases.
+[open-work](open-work.md) says what is left to do, [checks-of-0.6.0](checks-of-0.6.0.md) how the last release was checked, and [unreleased-work](unreleased-work.md) what the history holds beside the releases.
 [disagreeing-pages](disagreeing-pages.md) says how the contradictions in the manual of 0.5.0 were settled.
 [leads](leads.md) has the suspicions about 0.3.0 that have no such file, and what became of each.
 
