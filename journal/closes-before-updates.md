@@ -57,3 +57,14 @@ One sum for all distant HTLCs would let a small near one take the last money fro
 Fewer updates are saved at the height of such a surge. While the closes go out, 0.6.0 saved 1,000 to 1,800 a second and closed nothing. The last build saves 80 to 630, though its waits are shorter: 10 to 13 s at the median against 12 to 16, and 25 to 28 s at the p99 against 38. One run in three still has a freeze of over 2 s.
 With all five replicas on one core, [a mass close got later](bugs/plans-starve-closes.md). All these runs also had a [limit on the closes that are out](room-in-blocks.md), which is gone.
 A short wallet with tens of thousands of channels whose HTLCs are all within 162 blocks still has them visited before a plan.
+
+## At f43736e8
+
+Five runs of each, on a 32-core machine that ran nothing else.
+
+| scene | closes | cheats | slowest freeze, in s | updates |
+| --- | --- | --- | --- | --- |
+| 3,000 updates a second over 40,000 channels, a pause of 30 s, two kills, and fees that rise from 50 to 80 sat/vB | 10,000 in 6 blocks, each time | 60 in 2 blocks | 0.73 to 0.85 | a p99 of 7.6 to 8.3 ms |
+| The surge of 1,000 nodes | 1,000 in 2 blocks, each time | 50 in 2 blocks | 0.88, 0.90, 0.97, **2.05, 2.46** | 190 to 540 a second at its peak, and one node stalls in each |
+
+With five replicas on one core, the same code for claims confirmed 10,000, 8,672 and 8,784 closes in seven blocks. So the cap on closes was not what made [that scene](bugs/plans-starve-closes.md) worse than in 0.6.0.

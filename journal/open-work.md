@@ -4,10 +4,10 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 
 ## Next, worst first
 
-1. **Eight of 20,000 storms fail** ([the seeds](bugs/storms-fail-in-rare-seeds.md)). One breaks "three disks hold a saved update", and one "penalties in time". At 0.6.0's last check, 4 of 20,000 failed, all from one bug that is fixed.
+1. **Eight of 20,000 storms fail** ([the seeds](bugs/storms-fail-in-rare-seeds.md)). One is the judge's fault. The others are not traced: a late penalty, a late sweep, a false refusal, a false alarm, and three with a value that cannot be read. So is one of 15,500 seeds of answers. At 0.6.0's last check, 4 of 20,000 failed, all from one bug that is fixed.
 2. **An admitted HTLC can still be lost at the insured rate:** `padding-empties-the-wallet`, `ordered-closes-spend-the-insurance` and `last-premiums-leave-crumbs`. Ten of 14,833 sieges lose one. Counting the free slots in admission would end the first.
 3. **Worse than 0.6.0, inside the window:** `restored-values-merge-by-stamp` and `ldk-stopped-cluster-keeps-the-monitors`. With `distant-fork-goes-unmarked`, the first comes from the one merge that is left, of a real disk beside serving images. A returning disk's count of votes could refuse it.
-4. **Worse than 0.6.0, in time.** With five replicas on one core, closes were late in 6 of 6 runs, against 1 of 3 (`plans-starve-closes`). In a surge of 1,000 nodes, closes and penalties are now in time, but updates fall to 80–630 a second from 1,000–1,800. The p99 at 3,000 a second [rose by a sixth](time-table.md).
+4. **Worse than 0.6.0, in time.** With five replicas on one core, closes were late in 6 of 6 runs, against 1 of 3 (`plans-starve-closes`). In a surge of 1,000 nodes, closes and penalties are now in time, but two of five runs had a freeze over 2 s, and updates fall to 190–540 a second from 1,000–1,800. The p99 at 3,000 a second [rose by a sixth](time-table.md).
 5. **The other open losses and wrong answers:** `barely-worthwhile-penalty-waits`, whose fix made closes late and was taken out, `ldk-no-ballast-needs-a-restart`, `ldk-images-repeat-a-forward` and `unvetoed-step-comes-back`.
 6. **One planner** was not attempted, and `crates/claims/src` has grown.
 7. The README's speeds and `docs/performance.md` are from earlier releases. The table of stalls in `docs/storage.md` predates the marks.
@@ -33,7 +33,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 - Most new mutants were only checked for staleness. Those of the marks and five of the answers were played, and caught.
 - Many ported LDK scenes were not repeated ten times. Three scenes of images have no twin with a landed mark.
 - Marks have met only SeaweedFS. Nothing has run under systemd, and no real LDK store of 0.6.0 was upgraded.
-- The simulator's own sieges, and 20,000 seeds of answers and stale offers, did not run on this code.
+- The simulator's own sieges did not run. Stale offers had 20,000 seeds and answers 15,500, both at f71cbd15.
 
 ## Failed runs
 
@@ -45,7 +45,7 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 | Storms 155 and 2878 and answers 1913, on earlier commits | A false alarm of fee coins, "a paid HTLC never fails", and a judge that outran the replicas. None was traced, and the seeds now draw differently |
 | Stale offers, 12 of 2,000 | [A bug of 0.6.0](bugs/recall-outlasts-its-height.md), which is fixed |
 | Insured sieges, 12 of 14,833 | Two are mended, and ten are open |
-| The surge of 1,000 nodes: freezes over 2 s in 7 of the 12 runs of four builds | [The journal](closes-before-updates.md) has each |
+| The surge of 1,000 nodes: freezes over 2 s in 7 of the 12 runs of four earlier builds, and 2 of 5 at f43736e8 | [The journal](closes-before-updates.md) has each |
 | Core Lightning's `a_cluster_on_old_stores…[peer]`, 1 of 5 | [Seen](bugs/cln-error-misses-the-peer.md). Nothing revoked went out |
 | Tests of the bucket, 8 of 340, and that of a change of bucket, 2 of 4 | The rig used up the server's volumes, and the test forbade a warning that is right |
 | LDK's cooperative close in an outage, 1 of 6 and then 1 of 12, and `none_is_reported_while_the_cluster_is_away`, once | A commit that had met an outage did not count as stuck, which is fixed. The others raced in their set-ups |
