@@ -49,4 +49,6 @@ The README lists [every open bug](../README.md#known-issues), worst first, and e
 | Core Lightning's `a_cluster_on_old_stores…[peer]`, 1 of 5 | [Seen](bugs/cln-error-misses-the-peer.md). Nothing revoked went out |
 | Tests of the bucket, 8 of 340, and that of a change of bucket, 2 of 4 | The rig used up the server's volumes, and the test forbade a warning that is right |
 | LDK's cooperative close in an outage, 1 of 6 and then 1 of 12, and `none_is_reported_while_the_cluster_is_away`, once | A commit that had met an outage did not count as stuck, which is fixed. The others raced in their set-ups |
+| Three cases of the reproduction of one disk that passes for two | Its mainnet layout lacks `marks`, which `init` now demands. A copy with `marks = "operator"` passes. `test_witness_guard.py` replaces it |
+| An upgrade from 0.6.0 under load, with a reboot of all five | The script waited for the wrong status before `attest`. It then passed, as did the upgrades by restart, by kill and of a pool |
 | The testers of this work | Two revoked broadcasts or missed rollbacks, four losses and a stale offer. Each is fixed or has its file |
