@@ -286,7 +286,7 @@ to gaps in the probes 109 s earlier. It now looks within 20 s, and found them 2.
 ## Acts in place of random faults
 
 The earlier runs on separate machines were driven by scripts that were not kept. The new faults also need long, exact overlaps, such as a reboot
-after 30 s of absence, which random draws seldom make. So the procedure is now in `audit/`, and its faults are acts in a random order. The price is less
+after 30 s of absence, which random draws seldom make. So the procedure is now in `testing/audit/`, and its faults are acts in a random order. The price is less
 chance overlap, and no slow disk or packet loss. The local storms keep the first.
 
 Partitions used to be matched to gaps in the probes, which once picked the wrong gaps. Each link's silence now goes into the record as it was measured.
@@ -405,7 +405,7 @@ the old releases merge at eight. With 1,100,000 the history is merged before the
 ## The tests, from `4bd93d2` to `b12e5a8`
 
 They were read, not run. No limit, timing, workload, seed or assertion was loosened. `traces/`, the project's verdicts and
-`mutants/` did not change, and all 81 mutants still apply.
+`testing/mutants/` did not change, and all 81 mutants still apply.
 
 | change | judgement |
 | --- | --- |

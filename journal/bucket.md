@@ -52,7 +52,7 @@ With the rule in, 11 of 199 scenes with reboots or restores failed. Nine ended i
 
 ## The drill
 
-`faults/blackouts.py` gives each replica two ext4 images. A power cut shuts them down without a flush, and a snapshot is a copy of both images while they are frozen. Its first full run had a development build, SeaweedFS, and five cores that builds and other tests also used:
+`testing/faults/blackouts.py` gives each replica two ext4 images. A power cut shuts them down without a flush, and a snapshot is a copy of both images while they are frozen. Its first full run had a development build, SeaweedFS, and five cores that builds and other tests also used:
 
 | | passed | median | longest |
 | --- | --- | --- | --- |

@@ -75,7 +75,7 @@ A mark now takes the result, a pattern for the right one and a pattern for today
 
 ## Stores of earlier releases
 
-Building four releases in CI would take most of its time, and stores written by today's code only imitate them. So each release ran once, with small segments and checkpoints, and its bundles and stores are kept in `faults/releases`, at 300 KB each.
+Building four releases in CI would take most of its time, and stores written by today's code only imitate them. So each release ran once, with small segments and checkpoints, and its bundles and stores are kept in `testing/faults/releases`, at 300 KB each.
 Their witnesses in memory name a boot, so those tests take the path of an upgrade with a reboot. `audit.upgrade` takes the other, with both programs.
 
 Three older reproductions mix releases or speak wire 3. `store_open_to_all` passes with the new version's name, and `upgrade_hidden_stores` with the changelog's `--allow-takeover`.

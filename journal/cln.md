@@ -48,7 +48,7 @@ Keeping the preimage alone would have made things worse: a node that knows one c
 All of it ran on Core Lightning 26.12.1, with debug builds and the simulated chain.
 
 In the storm, 10,113 payments went through 54 kills of the node, 33 of a `channeld`, 38 of up to three replicas and 24 hang-ups. No channel closed, and the balances and the swept coins were exact.
-It is `faults/tests/test_cln_storm.py` with `CLN_PAYMENTS=10000`.
+It is `testing/faults/tests/test_cln_storm.py` with `CLN_PAYMENTS=10000`.
 
 The recording's replies come back byte for byte after each of 214 crashes. Each mutant is caught with no Core Lightning. These are the nine rules:
 

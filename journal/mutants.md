@@ -9,7 +9,7 @@ and each row is from that mutant's latest run.
 
 All 602 mutants of a73596a8 ran. Directed tests caught 550 and the simulator 24. Of the other 28, five had gone stale or drifted, one is caught only in some runs, 21 now have a test, and one still survives.
 
-**Method.** The run used the edits of `mutants/run.py`, in one build.
+**Method.** The run used the edits of `testing/mutants/run.py`, in one build.
 
 1. Each edited function got one body for each of its mutants, chosen by an environment variable. The ten mutants of a constant had a build each.
 2. Each test ran once with no mutant, which showed the edited functions that it calls. Replays, fault tests and the model's searches were left out, and so was any test that holds an expected failure.
@@ -78,7 +78,7 @@ Of the 40 that were added or adapted after 9905501, 31 ran, most of them only ag
 
 All 301 mutants of 56ad129 ran. Directed tests caught 271, the simulator 26, and four survived. None is marked harmless, and none showed a bug in the product.
 
-The run used the edits of `mutants/run.py` in a quicker order:
+The run used the edits of `testing/mutants/run.py` in a quicker order:
 
 1. Each mutant met its own crate's tests, up to the first failure, and then 1,000 seeds. With no mutant, those seeds pass.
 2. The 21 that passed met the tests of the likeliest dependent crate, which caught 18: `claims` 12, `quorum` 4 and `model` 2. The other three also passed all tests of `claims` and 5,000 seeds.

@@ -33,7 +33,7 @@ Keeping the recommended reserve, as `withdraw` does, was the other option. It wo
 ## Checks
 
 With 1,000 channels and all five stores deleted, 250 peers closed before the start and 750 after. The command was killed once in the middle.
-It swept 4,478,378,150 sat and paid 309,000 sat in fees, which together are the balances to the satoshi. `RECOVER_CHANNELS=1000` repeats that with `faults/tests/test_recover.py`.
+It swept 4,478,378,150 sat and paid 309,000 sat in fees, which together are the balances to the satoshi. `RECOVER_CHANNELS=1000` repeats that with `testing/faults/tests/test_recover.py`.
 
 **What failed.** The first version warned of an unknown transaction at every honest close. And with a million channels whose fundings were all in no block, it had not reported after 400 s, against 49 s with funded ones.
 The likely cause is that the engine walks its unfunded channels for each status. A cluster admits few of those, so this was left.

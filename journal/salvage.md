@@ -43,7 +43,7 @@ It was taken out again. One image among sound replicas sees the same bytes, so a
 
 ## The tests
 
-The earlier reproductions waited for setbacks and `accept-loss`. Their scenes are in `faults/tests/test_behind_*.py`, on whole images, on restored stores or on both.
+The earlier reproductions waited for setbacks and `accept-loss`. Their scenes are in `testing/faults/tests/test_behind_*.py`, on whole images, on restored stores or on both.
 
 | reproduction | test | what is judged differently |
 | --- | --- | --- |

@@ -20,7 +20,7 @@ for its channel. The refusal of a void ticket carries the newest, so only a call
 
 **A trap.** Steady reads of one channel void each resend before it arrives. So reads wait up to 500 ms for a step that was sent back.
 
-**The check.** `faults/tests/test_core_answers.py` drives 24 channels through a proxy that holds, repeats and reorders calls, while the gateway and two replicas are killed six times.
+**The check.** `testing/faults/tests/test_core_answers.py` drives 24 channels through a proxy that holds, repeats and reorders calls, while the gateway and two replicas are killed six times.
 A run had 606 saved steps, 426 unknown ones, 153 refusals, 498 reads, 3,216 lines of lists and 490 late requests, and no answer proved untrue. Against 0.4.0 the checker reports 326 findings.
 
 A close needs no ticket. It must never be delayed, and a late one is still an order that the node gave.

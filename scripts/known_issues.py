@@ -50,7 +50,7 @@ def read_bugs() -> list[Bug]:
 
 
 def marked_in_tests() -> set[str]:
-    folders = [ROOT / name for name in ("audit", "clients", "crates", "faults", "testing")]
+    folders = [ROOT / name for name in ("clients", "crates", "testing")]
     sources = [path for folder in folders for kind in ("*.rs", "*.py") for path in folder.rglob(kind)]
     texts = [path.read_text() for path in sources if "open-bug" not in path.relative_to(ROOT).parts]
     return {name for text in texts for name in MARK.findall(text)}

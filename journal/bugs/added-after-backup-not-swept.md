@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of many nodes
-- Test: `faults/tests/test_added_after_backup_not_swept.py`
+- Test: `testing/faults/tests/test_added_after_backup_not_swept.py`
 
 **How it showed.** Paris reaches all five replicas. 157 blocks after its peer's close, its 3,000,000 sat are unspent, with no pending claim. The first node's equally unknown channel is swept. It takes all five stores or images restored from before `node add`.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the operator's tools
-- Test: `test_all_five_move_by_hand_and_their_old_stores_stay_out` in `faults/tests/test_moves.py`
+- Test: `test_all_five_move_by_hand_and_their_old_stores_stay_out` in `testing/faults/tests/test_moves.py`
 
 **How it showed.** The runbook says that `status --wait` must succeed before and after each step. After one replica had moved to a new IP address, it failed after each of the next four restarts, and passed only once the gateway had restarted too.
 

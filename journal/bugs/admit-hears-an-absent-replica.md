@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: repeated runs of a test on a busy machine
-- Test: `test_an_old_store_returns_under_a_new_generation_only_on_the_operators_word` in `faults/tests/test_moves.py`
+- Test: `test_an_old_store_returns_under_a_new_generation_only_on_the_operators_word` in `testing/faults/tests/test_moves.py`
 
 **How it showed.** In 2 of 10 runs `admit` gave another refusal than the expected one, within a second of the replicas' start. The test did not print it, so the cause is from the logs' times and from reading.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of pools
-- Test: `test_admit_refuses_a_successor_that_names_another_address` in `faults/tests/test_moved_addresses.py`
+- Test: `test_admit_refuses_a_successor_that_names_another_address` in `testing/faults/tests/test_moved_addresses.py`
 
 **How it showed.** After a typo in `move --to`, the admitted replica could not be reached.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of pools
-- Test: `test_a_refusal_spares_a_witness_whose_disk_was_mounted_meanwhile` in `faults/tests/test_pool_disks.py`
+- Test: `test_a_refusal_spares_a_witness_whose_disk_was_mounted_meanwhile` in `testing/faults/tests/test_pool_disks.py`
 
 **How it showed.** After a blackout an agent started before its disks were mounted. With every real disk back, the cell asked for `attest`.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the clients
-- Test: `test_the_asyncio_writer_brings_all_of_a_channels_facts_to_doubted_replicas` in `faults/tests/test_core_facts.py`
+- Test: `test_the_asyncio_writer_brings_all_of_a_channels_facts_to_doubted_replicas` in `testing/faults/tests/test_core_facts.py`
 
 **How it showed.** Beside three doubted replicas, 12 tasks each saved one preimage of a channel, and retried. After 150 s only 4 had been sent, and the peer took back 1,600,060 sat.
 

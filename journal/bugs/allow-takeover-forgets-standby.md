@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the clients and gateway
-- Test: `test_failing_back_leaves_the_standby_fenced_across_its_restart` in `faults/tests/test_core_gateway.py`
+- Test: `test_failing_back_leaves_the_standby_fenced_across_its_restart` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** Two gateways ran from one folder. After `--allow-takeover` and a restart of the first, a restart of the standby fenced the live one for good.
 

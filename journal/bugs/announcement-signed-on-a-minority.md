@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the clients and gateway
-- Test: `test_a_gateway_that_reaches_only_a_minority_gets_no_announcement_signed` in `faults/tests/test_core_gateway.py`
+- Test: `test_a_gateway_that_reaches_only_a_minority_gets_no_announcement_signed` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** `SignAnnouncement` succeeded with two replicas in reach.
 

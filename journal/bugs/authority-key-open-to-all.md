@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: security
 - Found by: an independent tester of the guards and limits
-- Test: `test_an_authority_key_that_all_can_read_is_refused` in `faults/tests/test_operator_hosts.py`
+- Test: `test_an_authority_key_that_all_can_read_is_refused` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** `renew` took a `current.pem` of mode 644.
 

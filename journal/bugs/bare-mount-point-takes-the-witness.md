@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the fit with outside software
-- Test: `test_no_witness_is_written_in_the_bare_mount_point_of_its_disk` in `faults/tests/test_witness_guard.py`
+- Test: `test_no_witness_is_written_in_the_bare_mount_point_of_its_disk` in `testing/faults/tests/test_witness_guard.py`
 
 **How it showed.** A mainnet replica with its store on a data disk rebooted without its witness's disk. It rejoined, wrote a new witness in the bare mount point, and `status` said nothing. A backup of the root and data disks was then a whole image.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_a_birth_with_a_byte_order_mark_is_read` in `faults/tests/test_operator_messages.py`
+- Test: `test_a_birth_with_a_byte_order_mark_is_read` in `testing/faults/tests/test_operator_messages.py`
 
 **How it showed.** An operator wrote the file in an editor that adds the mark, which `cluster.toml` accepts.
 

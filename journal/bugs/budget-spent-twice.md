@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of suspected losses
-- Test: `test_a_restart_does_not_refill_a_channels_budget` in `faults/tests/test_chain_fees.py`, and `a_restart_neither_refills_a_channels_budget_nor_cuts_it` in `crates/claims/tests/chain/outlays.rs`
+- Test: `test_a_restart_does_not_refill_a_channels_budget` in `testing/faults/tests/test_chain_fees.py`, and `a_restart_neither_refills_a_channels_budget_nor_cuts_it` in `crates/claims/tests/chain/outlays.rs`
 
 **How it showed.** An anchor child paid 384,750 sat. After one restart the HTLC claim paid 855,000 more, for an HTLC of 1,000,000.
 

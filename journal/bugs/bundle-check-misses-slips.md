@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the operator's tools
-- Test: `test_a_cluster_file_that_would_stop_the_next_start_is_reported` in `faults/tests/test_operator_hosts.py`
+- Test: `test_a_cluster_file_that_would_stop_the_next_start_is_reported` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** With an `https` URL for the chain, or the witness moved to a disk, `status --wait` passed, and then none of the five started.
 

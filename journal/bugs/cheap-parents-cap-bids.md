@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of claims on chain
-- Test: `test_cheap_parents_do_not_set_a_blocks_rate` in `faults/tests/test_chain_penalties.py`, and `cheap_parents_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/rates.rs`
+- Test: `test_cheap_parents_do_not_set_a_blocks_rate` in `testing/faults/tests/test_chain_penalties.py`, and `cheap_parents_hide_no_rise_from_a_penalty` in `crates/claims/tests/chain/rates.rs`
 
 **How it showed.** An eighth of each block was parents at 1 sat/vB with dear children, while nothing got in under 40. The penalty took 6 blocks.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a review
-- Test: `test_a_cheat_is_shown_as_one_with_its_penalty_also_once_it_is_pruned` in `faults/tests/test_operator_channels.py`
+- Test: `test_a_cheat_is_shown_as_one_with_its_penalty_also_once_it_is_pruned` in `testing/faults/tests/test_operator_channels.py`
 
 **How it showed.** After the penalties had confirmed, it said "Close forced, to confirm by height 218" above our unpublished commitment. A real forced close said the same 260 blocks after it had confirmed.
 

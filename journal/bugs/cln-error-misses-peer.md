@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a review
-- Test: `test_a_cluster_on_old_stores_publishes_no_revoked_commitment` in `faults/tests/test_cln_losses.py`
+- Test: `test_a_cluster_on_old_stores_publishes_no_revoked_commitment` in `testing/faults/tests/test_cln_losses.py`
 
 **How it showed.** In 2 of 55 runs the node gave the channel up, and the peer did not close it.
 

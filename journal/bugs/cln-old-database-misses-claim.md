@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a review
-- Test: `test_an_old_database_loses_nothing_that_an_unguarded_channel_pays_onward` in `faults/tests/test_cln_unguarded.py`
+- Test: `test_an_old_database_loses_nothing_that_an_unguarded_channel_pays_onward` in `testing/faults/tests/test_cln_unguarded.py`
 
 **How it showed.** The payee closed at a commitment that the backup lacked, and claimed 500,000 sat. The payer was refunded.
 

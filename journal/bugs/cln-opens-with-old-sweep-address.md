@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the connectors
-- Test: `test_the_settings_name_the_address_in_force` in `faults/tests/test_sweep_address_in_force.py`, for the rule that the gateway and the connector now share
+- Test: `test_the_settings_name_the_address_in_force` in `testing/faults/tests/test_sweep_address_in_force.py`, for the rule that the gateway and the connector now share
 
 **How it showed.** The address was changed while replica 0 was cut off. A new channel named the old one as its upfront script, so its cooperative close was refused and forced.
 

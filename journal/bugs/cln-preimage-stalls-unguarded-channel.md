@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a review
-- Test: `test_an_unguarded_channel_goes_on_without_a_majority_beside_a_guarded_forward` in `faults/tests/test_cln_unguarded.py`
+- Test: `test_an_unguarded_channel_goes_on_without_a_majority_beside_a_guarded_forward` in `testing/faults/tests/test_cln_unguarded.py`
 
 **How it showed.** The payee settled a forward from a guarded channel, and the node's next payment to it stayed pending.
 

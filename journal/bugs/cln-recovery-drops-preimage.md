@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer
-- Test: `test_a_recovery_collects_on_an_unguarded_channel_what_was_settled_onward` in `faults/tests/test_cln_unguarded.py`
+- Test: `test_a_recovery_collects_on_an_unguarded_channel_what_was_settled_onward` in `testing/faults/tests/test_cln_unguarded.py`
 
 **How it showed.** The payee was paid 500,000 sat after the backup, while the payer was away. After `recover`, the payer got them back.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a review
-- Test: `test_a_recovery_publishes_no_revoked_commitment_of_an_unguarded_channel` in `faults/tests/test_cln_unguarded.py`
+- Test: `test_a_recovery_publishes_no_revoked_commitment_of_an_unguarded_channel` in `testing/faults/tests/test_cln_unguarded.py`
 
 **How it showed.** The backup held a forward from an unguarded channel. The payee claimed it on chain, the payer was given the preimage and went away, and the node recovered from the backup. It then closed the unguarded channel of 5,000,000 sat at the backup's commitment.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a review
-- Test: `test_a_node_with_another_nodes_bundle_does_not_start` in `faults/tests/test_cln_starts.py`
+- Test: `test_a_node_with_another_nodes_bundle_does_not_start` in `testing/faults/tests/test_cln_starts.py`
 
 **How it showed.** After a second `setup` with a new node's bundle, the node started, and a peer had closed its channel by force within 15 s.
 

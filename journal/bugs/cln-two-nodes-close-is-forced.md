@@ -3,7 +3,7 @@
 - State: open
 - Harm: stops
 - Found by: a tester of the connectors
-- Test: `faults/tests/test_cln_two_nodes.py`. It needs a real `lightningd`, whose own judgement this is, so CI skips it.
+- Test: `testing/faults/tests/test_cln_two_nodes.py`. It needs a real `lightningd`, whose own judgement this is, so CI skips it.
 
 **How it showed.** With the funder 2,000 sat ahead, `close` ended as forced, though [the cluster now signs it](cln-two-nodes-swap-closing-outputs.md).
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a review
-- Test: `test_a_preimage_from_an_unguarded_close_is_collected_after_the_node_has_died` in `faults/tests/test_cln_unguarded.py`
+- Test: `test_a_preimage_from_an_unguarded_close_is_collected_after_the_node_has_died` in `testing/faults/tests/test_cln_unguarded.py`
 
 **How it showed.** The payee claimed a forward on chain while the payer was away. The node saw that, and died two blocks later. The guarded incoming HTLC of 500,000 sat was not claimed.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of the operator's tools
-- Test: `test_the_close_of_a_nodes_channel_outlasts_an_outage` in `faults/tests/test_operator_nodes.py`
+- Test: `test_the_close_of_a_nodes_channel_outlasts_an_outage` in `testing/faults/tests/test_operator_nodes.py`
 
 **How it showed.** With the replicas down for 8 s it failed at once, and the channel stayed open.
 

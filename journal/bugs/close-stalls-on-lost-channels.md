@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the operator's tools
-- Test: `test_a_close_of_many_channels_ends_at_once_with_the_true_cause` in `faults/tests/test_behind_salvage.py`
+- Test: `test_a_close_of_many_channels_ends_at_once_with_the_true_cause` in `testing/faults/tests/test_behind_salvage.py`
 
 **How it showed.** After `accept-loss`, with 1,500 such channels among 1,650, `close` waited out its timeout, froze 97, and reported "no majority answered in time" for the rest.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `test_closes_that_overflow_small_mempools_do_not_outbid_each_other` in `faults/tests/test_chain_fees.py`, and `closes_that_overflow_small_mempools_do_not_outbid_each_other` in `crates/claims/tests/chain/estimates.rs`
+- Test: `test_closes_that_overflow_small_mempools_do_not_outbid_each_other` in `testing/faults/tests/test_chain_fees.py`, and `closes_that_overflow_small_mempools_do_not_outbid_each_other` in `crates/claims/tests/chain/estimates.rs`
 
 **How it showed.** 300 closes met mempools of 50,000 vB, while blocks asked a steady 20 sat/vB. They paid 92 of the wallet's 100 million sat, and 118 were late.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester who followed the operator's manual
-- Test: `test_a_certificate_is_renewed_by_its_expiry_and_not_by_its_files_time` in `faults/tests/test_pool_folder.py`, and the test after it
+- Test: `test_a_certificate_is_renewed_by_its_expiry_and_not_by_its_files_time` in `testing/faults/tests/test_pool_folder.py`, and the test after it
 
 **How it showed.** After `scp -r`, `pool renew` called a certificate with 30 days left up to date.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: the upgrade and the last fixes
-- Test: `test_a_replica_that_only_copied_a_tombstone_hides_no_gap` in `faults/tests/test_events_streams.py`
+- Test: `test_a_replica_that_only_copied_a_tombstone_hides_no_gap` in `testing/faults/tests/test_events_streams.py`
 
 **How it showed.** While the node was cut off, a channel was pruned and the replicas restarted. The first to answer had only copied the tombstone. The stream stayed open, with no `HtlcFailed`.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_a_dead_disk_is_named_by_its_folder` in `faults/tests/test_operator_messages.py`
+- Test: `test_a_dead_disk_is_named_by_its_folder` in `testing/faults/tests/test_operator_messages.py`
 
 **How it showed.** A flush that failed with EIO was logged as `cannot flush the log in /proc/self/fd/11/`.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_status_warns_of_a_zone_that_the_replicas_name_otherwise` in `faults/tests/test_operator_messages.py`
+- Test: `test_status_warns_of_a_zone_that_the_replicas_name_otherwise` in `testing/faults/tests/test_operator_messages.py`
 
 **How it showed.** A zone was changed in the replicas' files and not in the operator's. `status` kept judging the loss of a zone by the old one.
 

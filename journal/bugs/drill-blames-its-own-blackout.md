@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a developer
-- Test: `test_the_drills_own_blackout_is_no_stall` in `faults/tests/test_operator_drill.py`
+- Test: `test_the_drills_own_blackout_is_no_stall` in `testing/faults/tests/test_operator_drill.py`
 
 **How it showed.** On a busy machine `deploy/drill.py` failed 4 runs of 4. One called its blackout a stall of replicas with current disks. Another crashed, because `status` has no `channels` while no trusted replica answers.
 

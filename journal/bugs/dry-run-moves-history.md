@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of the operator's tools
-- Test: `test_a_dry_run_moves_no_file_of_the_first_releases_history` in `faults/tests/test_releases.py`
+- Test: `test_a_dry_run_moves_no_file_of_the_first_releases_history` in `testing/faults/tests/test_releases.py`
 
 **How it showed.** The history's folder was rearranged, as by an upgrade.
 

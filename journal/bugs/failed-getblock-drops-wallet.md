@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of suspected losses
-- Test: `test_a_passing_failure_does_not_throw_the_wallet_away` in `faults/tests/test_chain_wallet.py`, and `the_fee_coins_serve_on_after_a_block_that_could_not_be_read` in `crates/claims/tests/chain/nodes.rs`
+- Test: `test_a_passing_failure_does_not_throw_the_wallet_away` in `testing/faults/tests/test_chain_wallet.py`, and `the_fee_coins_serve_on_after_a_block_that_could_not_be_read` in `crates/claims/tests/chain/nodes.rs`
 
 **How it showed.** After 2 s of outage and one 503, forwards were refused and a close got no fee for the 60 s of a scan.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: independent testers of the guards and of clients' records under load
-- Test: `test_a_fenced_gateway_says_so_of_a_step_that_was_overtaken` in `faults/tests/test_core_gateway.py`
+- Test: `test_a_fenced_gateway_says_so_of_a_step_that_was_overtaken` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** A replaced gateway refused a step where it should have said `fenced`, which failed `audit.rivals --load`. After 3,670,528 steps for new channels it had taken 1,219 MiB.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of claims on chain
-- Test: `test_a_read_that_shows_a_final_close_has_its_preimages` in `faults/tests/test_events_streams.py`
+- Test: `test_a_read_that_shows_a_final_close_has_its_preimages` in `testing/faults/tests/test_events_streams.py`
 
 **How it showed.** The peer claimed our HTLC while the Bitcoin nodes were down. The first read after their return had a final close, a known chain and no preimage.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the operator's tools
-- Test: `test_coins_that_are_being_withdrawn_back_no_forward` in `faults/tests/test_admission_forwards.py`
+- Test: `test_coins_that_are_being_withdrawn_back_no_forward` in `testing/faults/tests/test_admission_forwards.py`
 
 **How it showed.** While a withdrawal waited in the mempool, 2,898 forwards were admitted, and 548 were then lost.
 

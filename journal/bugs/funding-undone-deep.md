@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of other projects' public bug reports
-- Test: `test_a_funding_that_a_deep_reorg_undoes_is_noticed` in `faults/tests/test_chain_nodes.py`, and `a_funding_that_a_deep_reorg_undoes_raises_an_alarm` in `crates/claims/tests/chain/fundings.rs`
+- Test: `test_a_funding_that_a_deep_reorg_undoes_is_noticed` in `testing/faults/tests/test_chain_nodes.py`, and `a_funding_that_a_deep_reorg_undoes_raises_an_alarm` in `crates/claims/tests/chain/fundings.rs`
 
 **How it showed.** The peer spent its coin elsewhere, and then paid us 9,000,000 sat in that channel.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `test_a_gateway_is_not_shut_out_by_its_own_earlier_runs` in `faults/tests/test_behind_salvage.py`
+- Test: `test_a_gateway_is_not_shut_out_by_its_own_earlier_runs` in `testing/faults/tests/test_behind_salvage.py`
 
 **How it showed.** The gateway had been restarted twice since the backups, and once on them. With the first newer store back, every update was answered `fenced`.
 

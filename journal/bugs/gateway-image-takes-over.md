@@ -3,7 +3,7 @@
 - State: limit
 - Harm: stops
 - Found by: a developer, by reading
-- Test: `test_an_image_of_a_gateways_disk_is_stale_once_that_gateway_has_restarted` and the test after it in `faults/tests/test_core_gateway.py`
+- Test: `test_an_image_of_a_gateways_disk_is_stale_once_that_gateway_has_restarted` and the test after it in `testing/faults/tests/test_core_gateway.py`
 
 **Cause.** An image keeps the tenure file's inode and creation time. A gateway that starts on it has the same bytes, and meets the same cluster, as the original after a crash. That one must take over by itself.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the fixes
-- Test: `test_the_gateway_gives_no_list_once_the_backups_are_proven_to_lack_a_channel` in `faults/tests/test_behind_forks.py`
+- Test: `test_the_gateway_gives_no_list_once_the_backups_are_proven_to_lack_a_channel` in `testing/faults/tests/test_behind_forks.py`
 
 **How it showed.** A node that read each listed channel at its start met that refusal every time.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester who followed the operator's manual
-- Test: `test_a_folder_adds_no_cell_without_the_births_or_with_an_open_seed` in `faults/tests/test_pool_folder.py`
+- Test: `test_a_folder_adds_no_cell_without_the_births_or_with_an_open_seed` in `testing/faults/tests/test_pool_folder.py`
 
 **How it showed.** After `pool cell add --status` and the copy that it asked for, `pool bootstrap` always failed.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the gateway, and later a reader of its code
-- Test: `test_a_calls_headers_count_against_the_gateways_memory` in `faults/tests/test_core_gateway.py`
+- Test: `test_a_calls_headers_count_against_the_gateways_memory` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** Calls with 460 headers each took the gateway to 921 MiB, near its limit of 1 GiB. It takes the node's certificate.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: the documentation of the channel rules
-- Test: `test_a_balance_under_the_peers_dust_limit_may_be_trimmed_from_a_close` in `faults/tests/test_closes_dust.py`
+- Test: `test_a_balance_under_the_peers_dust_limit_may_be_trimmed_from_a_close` in `testing/faults/tests/test_closes_dust.py`
 
 **How it showed.** The peer funds the channel and has a dust limit of 1,000 sat. Our balance is 800 sat, which its commitment trims. A close that trims it too is refused as `CAUSE_CLOSING_UNDERPAYS`, so the channel has to be closed by force. With 546 sat the close is signed.
 

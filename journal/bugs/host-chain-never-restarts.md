@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester who followed the operator's manual
-- Test: `test_a_chain_that_no_replica_could_use_is_refused` in `faults/tests/test_pool_folder.py`
+- Test: `test_a_chain_that_no_replica_could_use_is_refused` in `testing/faults/tests/test_pool_folder.py`
 
 **How it showed.** With `user` beside `cookie_file`, `pool renew` and `pool upgrade` succeeded, and three killed replicas never returned.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the operator's tools
-- Test: `test_a_backup_that_has_stopped_growing_is_reported` in `faults/tests/test_backup_writes.py`
+- Test: `test_a_backup_that_has_stopped_growing_is_reported` in `testing/faults/tests/test_backup_writes.py`
 
 **How it showed.** A minute after ten openings the file lacked nine, and `backup_failing` was 0.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of the fixes
-- Test: `test_an_image_whose_network_comes_late_leaves_its_original_serving` in `faults/tests/test_core_gateway.py`, and `only_a_client_that_has_taken_over_is_heard_as_the_writer` in `crates/consensus/tests/protocol/fences.rs`
+- Test: `test_an_image_whose_network_comes_late_leaves_its_original_serving` in `testing/faults/tests/test_core_gateway.py`, and `only_a_client_that_has_taken_over_is_heard_as_the_writer` in `crates/consensus/tests/protocol/fences.rs`
 
 **How it showed.** An image booted on another machine, whose network came 8 s later. It took over, though all five replicas heard the original throughout. Nothing that was saved is lost.
 

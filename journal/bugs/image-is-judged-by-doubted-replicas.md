@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of the fixes
-- Test: `test_an_image_that_is_first_to_reach_doubted_replicas_leaves_its_original_serving` in `faults/tests/test_core_gateway.py`
+- Test: `test_an_image_that_is_first_to_reach_doubted_replicas_leaves_its_original_serving` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** Three doubted replicas told the image that they heard no writer. They then heard the original for 15 s, and the image took over once they were trusted. Nothing that was saved is lost.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_init_refuses_an_address_that_cannot_work` in `faults/tests/test_operator_messages.py`
+- Test: `test_init_refuses_an_address_that_cannot_work` in `testing/faults/tests/test_operator_messages.py`
 
 **How it showed.** It accepted `0.0.0.0` as an address to dial, and a metrics port equal to the replica's own. A host name for metrics got only "invalid socket address syntax".
 

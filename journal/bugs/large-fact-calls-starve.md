@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: the fixes to reads and restores
-- Test: `test_large_calls_of_facts_all_reach_three_doubted_replicas` in `faults/tests/test_core_facts.py`
+- Test: `test_large_calls_of_facts_all_reach_three_doubted_replicas` in `testing/faults/tests/test_core_facts.py`
 
 **How it showed.** After a blackout, calls of over 30 facts went out at two in 10 s, and 20 of 24 cheats were unpunished.
 

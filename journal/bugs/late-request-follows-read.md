@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of clients' requests
-- Test: `test_a_step_that_is_held_up_is_not_saved_after_a_read` in `faults/tests/test_core_gateway.py`
+- Test: `test_a_step_that_is_held_up_is_not_saved_after_a_read` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** A forward's request was held up for 4 s, and its node died. The restarted node read the channel without it, and the request then arrived. Its HTLC closed the idle channel. It undoes nothing that was saved, and a busy channel's next step is refused until the node reads again.
 

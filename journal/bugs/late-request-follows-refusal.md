@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a developer, while modelling tickets
-- Test: `test_no_answer_proves_untrue` in `faults/tests/test_core_answers.py`
+- Test: `test_no_answer_proves_untrue` in `testing/faults/tests/test_core_answers.py`
 
 **How it showed.** A step was refused as out of order, so the node took it for unsaved. A second copy arrived once the channel had caught up with it, and was saved.
 

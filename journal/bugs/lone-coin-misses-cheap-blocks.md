@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the fixes to the fee wallet
-- Test: `faults/tests/test_lone_coin.py`, and `priced_out_closes_catch_a_cheap_block_with_a_small_wallets_last_coins` in `crates/claims/tests/chain/lost_bids.rs`
+- Test: `testing/faults/tests/test_lone_coin.py`, and `priced_out_closes_catch_a_cheap_block_with_a_small_wallets_last_coins` in `crates/claims/tests/chain/lost_bids.rs`
 
 **How it showed.** The HTLC of 90,000 sat expired, and 28,314 sat went on a split that nothing used, 2 of 2. 0.5.0 wins it for about 71,000 sat, and so does this build with the same sum in three coins. It takes plain use: a wallet of one coin, two channels, 150 sat/vB and one cheap block.
 

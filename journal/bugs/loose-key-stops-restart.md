@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the guards and limits
-- Test: `test_a_renewed_key_that_would_stop_the_next_start_is_reported` in `faults/tests/test_operator_hosts.py`
+- Test: `test_a_renewed_key_that_would_stop_the_next_start_is_reported` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** Five keys of mode 644 raised no warning. At the next restart no replica started, and a cheat went unpunished.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_a_proven_loss_of_updates_is_logged` in `faults/tests/test_operator_messages.py`
+- Test: `test_a_proven_loss_of_updates_is_logged` in `testing/faults/tests/test_operator_messages.py`
 
 **How it showed.** After a restore, `status` said `BEHIND`, and no replica had logged why.
 

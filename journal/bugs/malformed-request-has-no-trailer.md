@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the clients and gateway
-- Test: `test_a_request_that_is_no_protobuf_is_refused` in `faults/tests/test_core_gateway.py`
+- Test: `test_a_request_that_is_no_protobuf_is_refused` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** The node was told to send such a request again.
 

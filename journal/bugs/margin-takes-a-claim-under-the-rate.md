@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: continuous integration
-- Test: `test_a_wallet_that_fees_have_outgrown_loses_only_what_it_cannot_pay_for` in `faults/tests/test_admission_forwards.py`
+- Test: `test_a_wallet_that_fees_have_outgrown_loses_only_what_it_cannot_pay_for` in `testing/faults/tests/test_admission_forwards.py`
 
 **How it showed.** In 4 of 31 runs, 240 HTLCs were claimed where the wallet paid for 334. None of 25 runs failed before [held change](../held-change.md) altered which coins a claim gets.
 

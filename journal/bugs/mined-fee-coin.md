@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of other projects' public bug reports
-- Test: `test_a_miners_reward_is_used_once_it_has_matured` in `faults/tests/test_chain_wallet.py`
+- Test: `test_a_miners_reward_is_used_once_it_has_matured` in `testing/faults/tests/test_chain_wallet.py`
 
 **How it showed.** It was the only coin, and an HTLC of 1,000,000 sat was unclaimed at its expiry.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of the operator's tools
-- Test: `test_a_replica_never_speaks_with_another_ones_certificate` in `faults/tests/test_operator_hosts.py`, and the last two tests in `crates/consensus/tests/protocol/twins.rs`
+- Test: `test_a_replica_never_speaks_with_another_ones_certificate` in `testing/faults/tests/test_operator_hosts.py`, and the last two tests in `crates/consensus/tests/protocol/twins.rs`
 
 **How it showed.** In a rotation, replica 1's files were copied to replica 0's host, and the slip was then mended. Replica 1 stayed trusted while the other four excluded it. Later a zone was lost and one disk was restored, and `close` published commitment 1, where the newest was 4.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: repeated runs of a test on a busy machine
-- Test: `test_move_says_so_if_the_old_replica_missed_the_order` in `faults/tests/test_moved_addresses.py`
+- Test: `test_move_says_so_if_the_old_replica_missed_the_order` in `testing/faults/tests/test_moved_addresses.py`
 
 **How it showed.** In 3 of 40 runs a successor was refused at every start. The first guess, that the votes came too late, was wrong: starting it again did not help.
 

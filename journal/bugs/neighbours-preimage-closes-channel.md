@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of many nodes
-- Test: `a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed` in `crates/claims/tests/chain/crossings.rs`, and `faults/tests/test_neighbours_preimage_closes_channel.py`
+- Test: `a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed` in `crates/claims/tests/chain/crossings.rs`, and `testing/faults/tests/test_neighbours_preimage_closes_channel.py`
 
 **How it showed.** Paris forwarded nothing and failed the HTLC. After the first node saved that preimage, the cluster closed Paris's channel and claimed the failed 500,000 sat. It takes one hash at two nodes, and a peer that is away.
 

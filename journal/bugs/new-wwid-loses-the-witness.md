@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of the fit with outside software
-- Test: `test_a_disk_that_a_new_kernel_renames_keeps_its_witness_and_a_copy_does_not` in `faults/tests/test_witness_guard.py`
+- Test: `test_a_disk_that_a_new_kernel_renames_keeps_its_witness_and_a_copy_does_not` in `testing/faults/tests/test_witness_guard.py`
 
 **How it showed.** With a stand-in for sysfs, five machines booted a kernel that names their NVMe disks by serial number in place of their EUI. All five waited for `attest`. No real disk was tried.
 

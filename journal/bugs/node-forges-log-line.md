@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: security
 - Found by: an independent tester of the guards and limits
-- Test: `test_a_bitcoin_nodes_words_forge_no_log_line` in `faults/tests/test_operator_hosts.py`
+- Test: `test_a_bitcoin_nodes_words_forge_no_log_line` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** A line break in its message began a new line of the log.
 

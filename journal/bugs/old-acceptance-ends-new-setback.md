@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: an independent tester of suspected losses
-- Test: `test_the_end_of_one_loss_does_not_end_a_second_on_older_images` in `faults/tests/test_behind_salvage.py`
+- Test: `test_the_end_of_one_loss_does_not_end_a_second_on_older_images` in `testing/faults/tests/test_behind_salvage.py`
 
 **How it showed.** A loss was accepted. Later all five stores were restored from a backup older than that, and `status` said BEHIND. With the first newer store back it said SERVING, and a channel closed at a revoked commitment. A first loss that had ended with its stores' return did the same.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a tester of the marks, before any release had them
-- Test: `test_a_change_of_bucket_leaves_no_mark_that_vouches_for_an_image` in `faults/tests/test_marked_images.py`
+- Test: `test_a_change_of_bucket_leaves_no_mark_that_vouches_for_an_image` in `testing/faults/tests/test_marked_images.py`
 
 **How it showed.** Five machines were imaged while they were stopped for the edit of `marks`. Restored after later updates, they claimed their marks, served, and closed at a revoked state.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a review
-- Test: `test_a_backup_from_before_the_bootstrap_makes_no_second_cell_of_one_seed` in `faults/tests/test_pool_commands.py`
+- Test: `test_a_backup_from_before_the_bootstrap_makes_no_second_cell_of_one_seed` in `testing/faults/tests/test_pool_commands.py`
 
 **How it showed.** The folder was backed up after `pool init`, and the pool later got a second cell. With that backup, and etcd out of reach, `pool cell add` made the second cell again, with the same name, seed and fee wallet and another authority. It then asked for its bundles to be copied over the running cell's.
 

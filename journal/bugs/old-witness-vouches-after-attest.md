@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a review
-- Test: `test_witnesses_from_before_attest_make_backups_no_more_than_whole_images` in `faults/tests/test_old_disks.py`
+- Test: `test_witnesses_from_before_attest_make_backups_no_more_than_whole_images` in `testing/faults/tests/test_old_disks.py`
 
 **How it showed.** On real processes. Five stores are backed up, start without their witnesses, are attested and save an update. After a blackout the backups and the old witnesses come back, and serve.
 

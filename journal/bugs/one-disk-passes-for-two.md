@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a tester of the fit with outside software
-- Test: `test_an_empty_store_is_refused_unless_its_witness_is_known_to_be_elsewhere` in `faults/tests/test_witness_guard.py`
+- Test: `test_an_empty_store_is_refused_unless_its_witness_is_known_to_be_elsewhere` in `testing/faults/tests/test_witness_guard.py`
 
 **How it showed.** `--check` passed two subvolumes of one btrfs, and two partitions of a disk with no serial number. Five such hosts were put back from snapshots, and an ordered close published a revoked commitment.
 

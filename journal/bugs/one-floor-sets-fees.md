@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `test_one_nodes_high_floor_raises_no_bid` in `faults/tests/test_chain_fees.py`, and `one_nodes_high_floor_raises_no_bid` in `crates/claims/tests/chain/nodes.rs`
+- Test: `test_one_nodes_high_floor_raises_no_bid` in `testing/faults/tests/test_chain_fees.py`, and `one_nodes_high_floor_raises_no_bid` in `crates/claims/tests/chain/nodes.rs`
 
 **How it showed.** A past burst left one floor at 400 sat/vB. Blocks asked 2, and claims paid up to 341.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: CI, and a tester of pools
-- Test: `test_an_order_outlasts_a_stall_of_etcd` in `faults/tests/test_pool_folder.py`
+- Test: `test_an_order_outlasts_a_stall_of_etcd` in `testing/faults/tests/test_pool_folder.py`
 
 **How it showed.** `test_a_host_that_wakes_after_its_peers_have_all_left_retires_its_replica` failed four times in six on one shared core: three commands timed out on etcd, and one opening was refused. Its one failure in CI was on unreleased code, where `pool drain` met etcd's passing error "revision of auth store is old".
 

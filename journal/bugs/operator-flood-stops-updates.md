@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the guards and limits
-- Test: `test_an_operators_requests_hold_up_no_update` in `faults/tests/test_operator_status.py`
+- Test: `test_an_operators_requests_hold_up_no_update` in `testing/faults/tests/test_operator_status.py`
 
 **How it showed.** Repeated `accept-loss` requests took a replica to 1.7 GiB, and updates waited over 4 s.
 

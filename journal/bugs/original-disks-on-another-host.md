@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of pools
-- Test: `test_the_disks_of_a_replica_that_never_moved_serve_on_another_host` in `faults/tests/test_pool_disks.py`
+- Test: `test_the_disks_of_a_replica_that_never_moved_serve_on_another_host` in `testing/faults/tests/test_pool_disks.py`
 
 **How it showed.** `pool place --old-store 0` said that the host ran a replica of the cell.
 

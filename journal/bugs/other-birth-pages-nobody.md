@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the operator's tools
-- Test: `test_a_node_of_another_birth_is_not_connected` in `faults/tests/test_operator_status.py`
+- Test: `test_a_node_of_another_birth_is_not_connected` in `testing/faults/tests/test_operator_status.py`
 
 **How it showed.** Five machines booted without their disks, and somebody answered the page with `bootstrap`. Prometheus then had no alert and `status` no warning, although no real channel was watched.
 

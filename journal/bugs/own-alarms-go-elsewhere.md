@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of many nodes
-- Test: `faults/tests/test_own_alarms_go_elsewhere.py`
+- Test: `testing/faults/tests/test_own_alarms_go_elsewhere.py`
 
 **How it showed.** Paris's close is the only claim, and is late. The operator sees "1 claims are waiting for fee coins". Paris has no alarm in its events or `GetStatus`. It takes plain use, and any alarm that has no channel. Here the fee wallet is empty.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `test_a_forward_from_a_padded_commitment_is_refused_or_defended` in `faults/tests/test_admission_forwards.py`
+- Test: `test_a_forward_from_a_padded_commitment_is_refused_or_defended` in `testing/faults/tests/test_admission_forwards.py`
 
 **How it showed.** At 50 sat/vB, 480 HTLCs of 354 sat put our commitment over its budget, and a forward of 1,000,000 sat was lost.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of the clients
-- Test: `faults/tests/test_payers_dust_closes_channel.py`
+- Test: `testing/faults/tests/test_payers_dust_closes_channel.py`
 
 **How it showed.** At 2 sat/vB, with GetSettings' limits, 50 payments of 4,999 sat failed. A later commitment that left the peer 50,000 sat was refused as `CAUSE_FEE_OVER_LIMIT`, which means a forced close. It takes a distant payer, and a peer with a dust limit of 5,000 sat.
 

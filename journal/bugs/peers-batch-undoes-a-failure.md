@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the fixes
-- Test: `faults/tests/test_peers_batch.py`
+- Test: `testing/faults/tests/test_peers_batch.py`
 
 **How it showed.** One transaction claimed a retry on one channel, and an unrelated HTLC on the channel where the first try had timed out. That failure was undone for good.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a review
-- Test: `test_a_plain_restart_of_all_five_holds_no_close_back` in `faults/tests/test_old_disks.py`
+- Test: `test_a_plain_restart_of_all_five_holds_no_close_back` in `testing/faults/tests/test_old_disks.py`
 
 **How it showed.** All five processes were restarted with no reboot, while an HTLC whose preimage we held came near its expiry. The commitment went out a minute late, where 0.3.0 sent it at once.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester who followed the operator's manual
-- Test: `test_a_chain_that_no_replica_could_use_is_refused` in `faults/tests/test_pool_folder.py`
+- Test: `test_a_chain_that_no_replica_could_use_is_refused` in `testing/faults/tests/test_pool_folder.py`
 
 **How it showed.** `pool init` succeeded, and 13 files held the password.
 

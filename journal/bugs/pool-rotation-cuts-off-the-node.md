@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester who followed the operator's manual
-- Test: `test_a_rotation_in_a_copy_reaches_the_hosts_and_the_operator` in `faults/tests/test_pool_folder.py`
+- Test: `test_a_rotation_in_a_copy_reaches_the_hosts_and_the_operator` in `testing/faults/tests/test_pool_folder.py`
 
 **How it showed.** After step 2 the node reached no replica.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of other projects' public bug reports
-- Test: `test_a_claim_that_is_slow_to_come_back_is_not_made_anew` in `faults/tests/test_chain_nodes.py`
+- Test: `test_a_claim_that_is_slow_to_come_back_is_not_made_anew` in `testing/faults/tests/test_chain_nodes.py`
 
 **How it showed.** 15 claims became about 700 transactions in 10 s.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the core protocol
-- Test: `test_a_pruned_channel_blocks_no_forward` in `faults/tests/test_admission_forwards.py`
+- Test: `test_a_pruned_channel_blocks_no_forward` in `testing/faults/tests/test_admission_forwards.py`
 
 **How it showed.** A payer tried the same invoice through an open channel, and was refused as `IncomingClosed` until the gateway restarted.
 

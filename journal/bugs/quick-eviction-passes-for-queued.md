@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of the fixes to fees
-- Test: `test_a_claim_that_is_evicted_before_its_broadcast_is_answered_comes_back` in `faults/tests/test_chain_nodes.py`
+- Test: `test_a_claim_that_is_evicted_before_its_broadcast_is_answered_comes_back` in `testing/faults/tests/test_chain_nodes.py`
 
 **How it showed.** The node took 0.3 s to answer, and a cheater cycled a penalty out within that time. After five evictions it was not sent again before the next block.
 

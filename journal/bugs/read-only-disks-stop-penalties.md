@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: a tester of public reports of faults
-- Test: `test_three_read_only_stores_punish_and_serve_again_after_the_repair` in `faults/tests/test_witness_guard.py`
+- Test: `test_three_read_only_stores_punish_and_serve_again_after_the_repair` in `testing/faults/tests/test_witness_guard.py`
 
 **How it showed.** Three stores' file systems met an error and turned read-only. Their replicas exited at every start, and no penalty went out in 10 blocks, though every byte could be read.
 

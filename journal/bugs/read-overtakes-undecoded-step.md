@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester of clients' requests
-- Test: `test_a_read_overtakes_no_step_of_its_own_connection` in `faults/tests/test_core_gateway.py`
+- Test: `test_a_read_overtakes_no_step_of_its_own_connection` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** A node's connection stood still for longer than its deadline, so it read its channels. In 88 of 88 tries the read lacked the step, which was saved a millisecond later, and its HTLC closed the idle channel.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of other projects' public bug reports
-- Test: `test_a_replica_is_ready_only_with_a_scan_or_a_hint_of_the_wallet` in `faults/tests/test_operator_status.py`
+- Test: `test_a_replica_is_ready_only_with_a_scan_or_a_hint_of_the_wallet` in `testing/faults/tests/test_operator_status.py`
 
 **How it showed.** With scans of 120 s, all five scanned at once, and 380 of 399 forwards were refused.
 

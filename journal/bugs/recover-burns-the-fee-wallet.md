@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a review, on real processes, before any release
-- Test: `test_a_wild_estimate_does_not_burn_the_fee_wallet` in `faults/tests/test_recover.py`
+- Test: `test_a_wild_estimate_does_not_burn_the_fee_wallet` in `testing/faults/tests/test_recover.py`
 
 **How it showed.** With blocks at 2 sat/vB and an estimate a thousand times too high, emptying the wallet cost 18,656,400 of its 32,500,000 sat.
 

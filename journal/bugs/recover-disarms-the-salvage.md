@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_disarms_the_salvage.py`
+- Test: `testing/faults/tests/test_recover_disarms_the_salvage.py`
 
 **How it showed.** Our mined commitment had a forwarded HTLC of 1,000,000 sat. `recover` took all 130 coins. The payee then revealed the preimage, the replicas could not pay, and the payer timed it out. It takes the runbook's own cases: replicas left salvaging, with an old backup or `--leave-open`. Nobody refills the wallet.
 

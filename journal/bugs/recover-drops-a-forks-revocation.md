@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_drops_a_forks_revocation.py`
+- Test: `testing/faults/tests/test_recover_drops_a_forks_revocation.py`
 
 **How it showed.** With `--store real --store image`, in either order, a cheat of 9,000,000 sat got no penalty, and `recover` ended with "Every close so far is swept" and no "Left:" line. An HTLC of 2,000,000 sat, whose commitment and preimage the real disk had, got no claim either. It takes whole images that saved more steps of a channel than the real disks had since, and then `recover` with both kinds of store.
 

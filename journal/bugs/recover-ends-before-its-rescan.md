@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_ends_before_its_rescan.py`
+- Test: `testing/faults/tests/test_recover_ends_before_its_rescan.py`
 
 **How it showed.** It reported "3 claims pending", then 0, emptied the fee wallet and exited with 0. 12,000,000 sat stayed unswept, with nothing to prompt a rerun. It takes one ordinary fault: `getblock` fails (503) for over a second, while closes of channels that the backup lacks are unswept.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_fears_the_new_cluster.py`
+- Test: `testing/faults/tests/test_recover_fears_the_new_cluster.py`
 
 **How it showed.** It swept the close, then exited with 1: "a cluster serves or may serve again … Stop the replicas". All 130 coins stayed. No option overrides that, and the advice points at the live cluster. It takes plain use: the new cluster runs on the same hosts before the last peer has closed.
 

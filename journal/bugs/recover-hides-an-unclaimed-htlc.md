@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_hides_an_unclaimed_htlc.py`
+- Test: `testing/faults/tests/test_recover_hides_an_unclaimed_htlc.py`
 
 **How it showed.** It printed "Every close so far is swept" with no "Left:" line, and exited with 0. 3,000,000 sat were unclaimed, for which a run with a store then sent a claim. It takes a lost cluster, and a peer's close with one balance and one HTLC, as at a channel's first payment.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_leaves_a_close_stuck.py`
+- Test: `testing/faults/tests/test_recover_leaves_a_close_stuck.py`
 
 **How it showed.** The 2 sat/vB commitment waited 29 blocks at 10 sat/vB, with a 32,500,000 sat wallet idle. The peer took back 1,000,000 sat. It takes a lost cluster with one current store, and a peer that closes as asked but adds no child.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a review
-- Test: `test_recover_sweeps_a_channel_between_two_nodes_once_the_cluster_is_lost` in `faults/tests/test_nodes.py`
+- Test: `test_recover_sweeps_a_channel_between_two_nodes_once_the_cluster_is_lost` in `testing/faults/tests/test_nodes.py`
 
 **How it showed.** `recover` listed both ends, asked for their peers to force-close, and waited. All 10,000,000 sat were the operator's. No release had several nodes.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_misses_a_mined_preimage.py`
+- Test: `testing/faults/tests/test_recover_misses_a_mined_preimage.py`
 
 **How it showed.** The payee took 1,000,000 sat by preimage, 98 blocks before the incoming expiry. The store had the payer's commitment. `recover` claimed nothing, also when rerun, and the payer timed it out. Salvaging replicas claimed nothing either. It takes a lost cluster whose remaining stores are one update old, on the onward channel only.
 

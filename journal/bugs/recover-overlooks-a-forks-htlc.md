@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the fixes
-- Test: `faults/tests/test_recover_drops_a_forks_revocation.py`
+- Test: `testing/faults/tests/test_recover_drops_a_forks_revocation.py`
 
 **How it showed.** A real disk had 2,000,000 sat with its preimage. The list showed no expiry, and the command exited with 0.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_refuses_any_feerate.py`
+- Test: `testing/faults/tests/test_recover_refuses_any_feerate.py`
 
 **How it showed.** With blocks at 10 sat/vB, `--feerate 12` ended in "the fee rate must be from 1 to 1 sat/vB", and the wallet stayed. It takes a freshly synced Bitcoin node, as on a recovery machine.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the operator's tools
-- Test: `faults/tests/test_recover_skips_readable_history.py`
+- Test: `testing/faults/tests/test_recover_skips_readable_history.py`
 
 **How it showed.** `recover` took the cheater's balance, and sent nothing for its HTLC of 3,000,000 sat. It passed 3 of 3 without the damage, and so did a salvaging replica on the damaged store. The test waits a minute for a checkpoint. It takes rare: a lost cluster, a flipped bit in `history/current` of the only store left, and a cheat with an HTLC.
 

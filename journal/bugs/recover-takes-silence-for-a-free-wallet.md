@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a developer, by reading
-- Test: `test_replicas_that_are_only_down_keep_the_wallet` in `faults/tests/test_recover_disarms_the_salvage.py`
+- Test: `test_replicas_that_are_only_down_keep_the_wallet` in `testing/faults/tests/test_recover_disarms_the_salvage.py`
 
 **How it showed.** Two stores held an HTLC that the backup lacked. While all five processes were down, `recover --yes` swept the coins that they needed to claim it.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the clients and gateway
-- Test: `test_a_refused_close_stops_no_forward` in `faults/tests/test_admission_forwards.py`
+- Test: `test_a_refused_close_stops_no_forward` in `testing/faults/tests/test_admission_forwards.py`
 
 **How it showed.** Forwards from the open channel were refused as `IncomingClosed`, for as long as other channels went on closing.
 

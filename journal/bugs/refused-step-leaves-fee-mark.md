@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the clients and gateway
-- Test: `test_a_refused_fee_rise_bounds_no_later_payment` in `faults/tests/test_admission_fees.py`
+- Test: `test_a_refused_fee_rise_bounds_no_later_payment` in `testing/faults/tests/test_admission_fees.py`
 
 **How it showed.** A fee rise with a wrong secret was refused. An ordinary payment was then refused as over the fee limit.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of many nodes
-- Test: `test_status_names_a_lone_node_that_has_gone_and_tells_a_removed_one_so` in `faults/tests/test_operator_nodes.py`
+- Test: `test_status_names_a_lone_node_that_has_gone_and_tells_a_removed_one_so` in `testing/faults/tests/test_operator_nodes.py`
 
 **How it showed.** It told the operator to start five replicas that served.
 

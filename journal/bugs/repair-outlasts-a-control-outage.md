@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_a_repair_that_etcd_kept_through_an_outage_waits_again` in `faults/tests/test_pool_repairs.py`
+- Test: `test_a_repair_that_etcd_kept_through_an_outage_waits_again` in `testing/faults/tests/test_pool_repairs.py`
 
 **How it showed.** etcd came back with a repair in its map, and the standby started a successor at once. After a blackout, that could replace a replica which was only slow to boot.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a review
-- Test: `test_a_run_whose_channels_cannot_be_read_back_fails` in `faults/tests/test_player.py`
+- Test: `test_a_run_whose_channels_cannot_be_read_back_fails` in `testing/faults/tests/test_player.py`
 
 **How it showed.** After [one failed read](large-reads-are-refused.md) the player stopped looking for lost updates, and exited with 0.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of suspected losses
-- Test: `test_a_restart_of_the_gateway_does_not_count_the_peers_fee_as_ours` in `faults/tests/test_admission_fees.py`
+- Test: `test_a_restart_of_the_gateway_does_not_count_the_peers_fee_as_ours` in `testing/faults/tests/test_admission_fees.py`
 
 **How it showed.** The peer paid a fee of 33,000 sat, under a limit of 33,333. After a restart, 340 sat of our dust were refused.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core protocol
-- Test: `test_a_gateway_that_a_blackout_restarted_passes_on_a_revocation` in `faults/tests/test_core_facts.py`
+- Test: `test_a_gateway_that_a_blackout_restarted_passes_on_a_revocation` in `testing/faults/tests/test_core_facts.py`
 
 **How it showed.** Three replicas and the gateway returned from a blackout. Every `SaveFacts` was refused for want of a majority and reached no replica, and a cheat with 5,998,778 sat went unpunished.
 

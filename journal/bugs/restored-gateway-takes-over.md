@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer
-- Test: `test_a_replaced_gateway_stays_fenced_when_its_folder_is_restored` in `faults/tests/test_core_gateway.py`
+- Test: `test_a_replaced_gateway_stays_fenced_when_its_folder_is_restored` in `testing/faults/tests/test_core_gateway.py`
 
 **How it showed.** A gateway on a copy of a fenced gateway's folder becomes the writer, and fences its successor. The documents say so.
 

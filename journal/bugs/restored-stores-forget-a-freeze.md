@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: a review
-- Test: `test_stores_from_before_a_close_do_not_release_the_secret_of_its_commitment` in `faults/tests/test_old_disks.py`
+- Test: `test_stores_from_before_a_close_do_not_release_the_secret_of_its_commitment` in `testing/faults/tests/test_old_disks.py`
 
 **How it showed.** The cluster broadcast a commitment. After a blackout all five stores were put back to copies from before the close. The peer signed the next commitment, and was given the secret of the one in the mempool.
 

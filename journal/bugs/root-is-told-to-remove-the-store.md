@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: an independent tester
-- Test: `faults/tests/test_root.py`
+- Test: `testing/faults/tests/test_root.py`
 
 **How it showed.** With `sudo` and no `-u`, a start or `--check` said that the store "belongs to another user; remove it". A renewal of certificates by root left keys that only root could read.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the operator's tools
-- Test: `test_an_interrupted_rotation_takes_the_same_step_again` in `faults/tests/test_operator_hosts.py`
+- Test: `test_an_interrupted_rotation_takes_the_same_step_again` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** Run again, it took the next step. Hosts were then two steps apart, and refused each other.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the fixes
-- Test: `faults/tests/test_recover_leaves_a_close_stuck.py`
+- Test: `testing/faults/tests/test_recover_leaves_a_close_stuck.py`
 
 **How it showed.** Our own commitment, or a peer's that was heavier than ours, waited until the expiry at 20 sat/vB. The peer took 1,000,000 sat back.
 

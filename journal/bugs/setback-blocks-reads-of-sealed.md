@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the fixes
-- Test: `test_the_gateway_gives_no_list_once_the_backups_are_proven_to_lack_a_channel` in `faults/tests/test_behind_forks.py`
+- Test: `test_the_gateway_gives_no_list_once_the_backups_are_proven_to_lack_a_channel` in `testing/faults/tests/test_behind_forks.py`
 
 **How it showed.** 190 of 300 channels from backups taken amid a mass close ended each read as `NoMajority`. No release had this bug.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the core protocol
-- Test: `test_a_settled_htlc_hides_no_money_of_ours_in_the_fee` in `faults/tests/test_admission_fees.py`
+- Test: `test_a_settled_htlc_hides_no_money_of_ours_in_the_fee` in `testing/faults/tests/test_admission_fees.py`
 
 **How it showed.** Eight such rounds gave a miner 1,600,000 sat of ours, where the limit was 240,500.
 

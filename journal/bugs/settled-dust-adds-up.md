@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the core protocol
-- Test: `test_dust_that_is_long_settled_does_not_count_as_fee` in `faults/tests/test_admission_fees.py`
+- Test: `test_dust_that_is_long_settled_does_not_count_as_fee` in `testing/faults/tests/test_admission_fees.py`
 
 **How it showed.** Beside a high fee of the peer's own, the 167th payment of 400 sat was refused.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: continuous integration
-- Test: `test_settling_waits_for_a_slow_penalty` in `faults/tests/test_player.py`
+- Test: `test_settling_waits_for_a_slow_penalty` in `testing/faults/tests/test_player.py`
 
 **How it showed.** With four runs on two cores, the trace of one punished cheat failed 22 of 60 times: "took 13 blocks to punish".
 

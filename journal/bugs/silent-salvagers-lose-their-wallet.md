@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: a tester of the fixes
-- Test: `faults/tests/test_recover_disarms_the_salvage.py`
+- Test: `testing/faults/tests/test_recover_disarms_the_salvage.py`
 
 **How it showed.** It took all 130 coins. The replica went on, could not pay for its claim, and the payer timed 1,000,000 sat out.
 

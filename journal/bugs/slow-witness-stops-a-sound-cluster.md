@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a tester of the fixes
-- Test: `test_a_blackout_ends_unaided_once_a_slow_witness_answers` in `faults/tests/test_witness_disks.py`
+- Test: `test_a_blackout_ends_unaided_once_a_slow_witness_answers` in `testing/faults/tests/test_witness_disks.py`
 
 **How it showed.** After a blackout nothing was saved, though all five stores and witnesses were whole. No release has this bug.
 

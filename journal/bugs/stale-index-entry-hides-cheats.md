@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of suspected losses
-- Test: `test_one_stale_index_entry_hides_no_other_cheat` in `faults/tests/test_chain_penalties.py`, and `one_stale_index_entry_hides_no_other_cheat_and_raises_an_alarm` in `crates/claims/tests/chain/nodes.rs`
+- Test: `test_one_stale_index_entry_hides_no_other_cheat` in `testing/faults/tests/test_chain_penalties.py`, and `one_stale_index_entry_hides_no_other_cheat_and_raises_an_alarm` in `crates/claims/tests/chain/nodes.rs`
 
 **How it showed.** The index named a stale block for one honest close. After a start, none of 20 cheats was punished in 150 blocks.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes to fees
-- Test: `test_replicas_that_start_do_not_bid_blind_while_they_read_the_last_blocks` in `faults/tests/test_chain_fees.py`
+- Test: `test_replicas_that_start_do_not_bid_blind_while_they_read_the_last_blocks` in `testing/faults/tests/test_chain_fees.py`
 
 **How it showed.** Blocks asked 5 sat/vB, and the nodes took 0.5 s to say so. A claim on an HTLC paid 74,000 sat, where 982 would do.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of clients' records under load
-- Test: `test_replicas_that_start_bid_what_the_last_blocks_asked` in `faults/tests/test_chain_fees.py`, and `replicas_that_start_go_by_the_block_that_came_meanwhile` in `crates/claims/tests/chain/estimates.rs`
+- Test: `test_replicas_that_start_bid_what_the_last_blocks_asked` in `testing/faults/tests/test_chain_fees.py`, and `replicas_that_start_go_by_the_block_that_came_meanwhile` in `crates/claims/tests/chain/estimates.rs`
 
 **How it showed.** Two blocks had shown a jump to 120 sat/vB. After a blackout, closes that were ordered for one block took two.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: an independent tester of clients' records under load
-- Test: `test_replicas_that_start_look_for_cheats_before_routine_work` in `faults/tests/test_chain_penalties.py`, and `replicas_that_start_find_a_recent_cheat_before_any_routine_look_up` in `crates/claims/tests/chain/nodes.rs`, and `a_mass_close_leaves_the_nodes_to_a_cheat_until_it_is_answered` in `crates/claims/tests/chain/slowness.rs`
+- Test: `test_replicas_that_start_look_for_cheats_before_routine_work` in `testing/faults/tests/test_chain_penalties.py`, and `replicas_that_start_find_a_recent_cheat_before_any_routine_look_up` in `crates/claims/tests/chain/nodes.rs`, and `a_mass_close_leaves_the_nodes_to_a_cheat_until_it_is_answered` in `crates/claims/tests/chain/slowness.rs`
 
 **How it showed.** All five restarted during 10,000 closes, with a block every 3 s. Of 300 cheats, 92 took 4 or 5 blocks, and the last penalty left after 12.8 s.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the operator's tools
-- Test: `test_status_counts_claims_that_a_replica_which_is_cut_off_has_not_heard_of` in `faults/tests/test_operator_status.py`
+- Test: `test_status_counts_claims_that_a_replica_which_is_cut_off_has_not_heard_of` in `testing/faults/tests/test_operator_status.py`
 
 **How it showed.** With 20 commitments in the mempool, it showed none pending.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review that worked from the manual
-- Test: `faults/tests/test_operator_nodes.py`
+- Test: `testing/faults/tests/test_operator_nodes.py`
 
 **How it showed.** With the only node cut off and 30 channels open, `status` said `SERVING` with no warning. The alert did fire.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: lost data
 - Found by: a developer's benchmark with a million channels, and a review
-- Test: `test_a_gateway_that_is_stopped_first_writes_what_it_owes` in `faults/tests/test_backup_writes.py`
+- Test: `test_a_gateway_that_is_stopped_first_writes_what_it_owes` in `testing/faults/tests/test_backup_writes.py`
 
 **How it showed.** Short-lived writers left 54 openings out. The next start adds those from the cluster, but the cluster does not know the peers' names, so those were gone.
 

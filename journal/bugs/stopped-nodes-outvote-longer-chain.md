@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `test_nodes_that_stopped_on_a_stale_block_do_not_outvote_more_work` in `faults/tests/test_chain_nodes.py`, and `nodes_that_stopped_on_a_stale_block_do_not_outvote_the_chain_that_went_on` in `crates/claims/tests/chain/nodes.rs`
+- Test: `test_nodes_that_stopped_on_a_stale_block_do_not_outvote_more_work` in `testing/faults/tests/test_chain_nodes.py`, and `nodes_that_stopped_on_a_stale_block_do_not_outvote_the_chain_that_went_on` in `crates/claims/tests/chain/nodes.rs`
 
 **How it showed.** The two good nodes were called unfit. Nothing was frozen, and the peer timed out 3,000,000 sat whose preimage we held.
 

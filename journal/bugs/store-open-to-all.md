@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: security
 - Found by: an independent tester of the guards and limits
-- Test: `test_a_data_folder_that_was_there_already_is_closed_to_others` in `faults/tests/test_operator_hosts.py`
+- Test: `test_a_data_folder_that_was_there_already_is_closed_to_others` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** In a mount point of mode 755, saved preimages lay in files that all could read.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the operator's tools
-- Test: `test_init_refuses_a_sweep_address_that_anyone_can_spend` in `faults/tests/test_operator_hosts.py`
+- Test: `test_init_refuses_a_sweep_address_that_anyone_can_spend` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** An anchor address, a future witness version and the script `OP_TRUE` were all accepted on the main chain.
 

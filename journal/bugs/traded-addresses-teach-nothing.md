@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of moves
-- Test: `test_a_standby_that_slept_while_replicas_traded_hosts_finds_them` in `faults/tests/test_moved_addresses.py`
+- Test: `test_a_standby_that_slept_while_replicas_traded_hosts_finds_them` in `testing/faults/tests/test_moved_addresses.py`
 
 **How it showed.** Both pairs of replicas traded hosts, and the fifth was down. A gateway that knew of no move served nothing.
 

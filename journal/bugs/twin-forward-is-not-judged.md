@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of the clients
-- Test: `a_forward_that_takes_the_place_of_its_failed_twin_is_judged` in `crates/claims/tests/chain/forwards.rs`, and `faults/tests/test_twin_forward_is_not_judged.py`
+- Test: `a_forward_that_takes_the_place_of_its_failed_twin_is_judged` in `crates/claims/tests/chain/forwards.rs`, and `testing/faults/tests/test_twin_forward_is_not_judged.py`
 
 **How it showed.** `MayForward` refused the second part as `CAUSE_FORWARD_INCOMING_CLOSED`. The step that dropped the first part and offered the second, of 1,000,000 sat, was signed. No money was lost. It takes two equal parts of a payment, of which the next peer fails the first, and an incoming channel that closes.
 

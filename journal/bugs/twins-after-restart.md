@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of suspected losses
-- Test: `test_twins_close_no_channel_when_a_replica_restarts` in `faults/tests/test_admission_deadlines.py`, and `two_replicas_that_restart_close_nothing_for_an_htlc_that_three_saw_come_late` in `crates/claims/tests/chain/payers.rs`
+- Test: `test_twins_close_no_channel_when_a_replica_restarts` in `testing/faults/tests/test_admission_deadlines.py`, and `two_replicas_that_restart_close_nothing_for_an_htlc_that_three_saw_come_late` in `crates/claims/tests/chain/payers.rs`
 
 **How it showed.** Each HTLC was failed within 0.2 s. One replica restarted, and 10 s later the channel was closing.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of the core
-- Test: `faults/tests/test_two_full_disks_stop_reads.py`
+- Test: `testing/faults/tests/test_two_full_disks_stop_reads.py`
 
 **How it showed.** Four trusted replicas answer, yet every `Read` ends as `CAUSE_NO_MAJORITY`, so the node cannot read its preimages. With a third disk full, the read brings them. It takes one replica down, two disks full, and a restart of the node or gateway.
 

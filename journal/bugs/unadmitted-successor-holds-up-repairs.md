@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_a_successor_that_was_never_admitted_holds_up_no_repair` in `faults/tests/test_pool_repairs.py`
+- Test: `test_a_successor_that_was_never_admitted_holds_up_no_repair` in `testing/faults/tests/test_pool_repairs.py`
 
 **How it showed.** An operator ran `pool place --old-store`, and then found no need for `admit`. A host that died later was never replaced, and neither `pool status` nor the alert for a waiting move said why.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: security
 - Found by: an independent tester of the guards and limits
-- Test: `test_init_refuses_a_witness_path_that_leads_out_of_memory` in `faults/tests/test_operator_hosts.py`
+- Test: `test_init_refuses_a_witness_path_that_leads_out_of_memory` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** `/dev/shm/../../etc` passed `init`, and the unit would have given that folder to the service.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: late penalty
 - Found by: a tester of the fit with outside software
-- Test: `a_misplaced_witness_is_neither_believed_nor_written_and_stops_only_an_empty_store` in `crates/store/tests/store/durable_witness.rs`, and `faults/tests/test_witness_disks.py`
+- Test: `a_misplaced_witness_is_neither_believed_nor_written_and_stops_only_an_empty_store` in `crates/store/tests/store/durable_witness.rs`, and `testing/faults/tests/test_witness_disks.py`
 
 **How it showed.** Three mainnet machines rebooted, and their witnesses' disks did not mount. Each replica exited at every start, since the folder now lay on the store's device. No penalty went out in 144 blocks.
 

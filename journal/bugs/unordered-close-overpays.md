@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `test_a_close_that_nobody_ordered_pays_no_more_than_it_saves` in `faults/tests/test_chain_fees.py`, and `a_close_of_theirs_that_a_reorg_undoes_pays_no_more_than_it_saves` in `crates/claims/tests/chain/outlays.rs`
+- Test: `test_a_close_that_nobody_ordered_pays_no_more_than_it_saves` in `testing/faults/tests/test_chain_fees.py`, and `a_close_of_theirs_that_a_reorg_undoes_pays_no_more_than_it_saves` in `crates/claims/tests/chain/outlays.rs`
 
 **How it showed.** Late cooperative closes were forced at 2 sat/vB, and blocks then asked 100. The wallet paid 745,200 sat for 10,000.
 

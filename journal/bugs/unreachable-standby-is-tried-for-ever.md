@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_a_standby_that_its_peers_cannot_reach_gives_way_to_another` in `faults/tests/test_pool_repairs.py`
+- Test: `test_a_standby_that_its_peers_cannot_reach_gives_way_to_another` in `testing/faults/tests/test_pool_repairs.py`
 
 **How it showed.** A standby reached etcd, and none of the cell's replicas. Its successor was refused every 19 s, while a second standby stood idle.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: wrong answer
 - Found by: a tester of pools
-- Test: `test_a_program_behind_a_wrapper_is_upgraded_and_a_missing_one_is_named` in `faults/tests/test_pool_upgrades.py`
+- Test: `test_a_program_behind_a_wrapper_is_upgraded_and_a_missing_one_is_named` in `testing/faults/tests/test_pool_upgrades.py`
 
 **How it showed.** `host.command` began with `nice`, or named a program that was not installed.
 

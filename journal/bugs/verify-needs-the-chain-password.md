@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review that worked from the manual
-- Test: `faults/tests/test_backup.py`
+- Test: `testing/faults/tests/test_backup.py`
 
 **How it showed.** `backup verify --replica cluster/replica0` failed for want of the file `chain-password`, which only the hosts have.
 

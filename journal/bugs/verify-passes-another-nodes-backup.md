@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a tester of the operator's tools
-- Test: `test_a_folder_of_backups_needs_every_node_and_an_empty_file_stops_no_recovery` in `faults/tests/test_operator_nodes.py`
+- Test: `test_a_folder_of_backups_needs_every_node_and_an_empty_file_stops_no_recovery` in `testing/faults/tests/test_operator_nodes.py`
 
 **How it showed.** With one of two files, it said that the folder had every channel of the cluster.
 

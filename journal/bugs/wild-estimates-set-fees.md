@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of suspected losses
-- Test: `test_two_wild_estimates_among_three_set_no_fee` in `faults/tests/test_chain_fees.py`, and `a_leap_in_the_estimate_that_no_block_has_shown_takes_three_nodes` in `crates/claims/tests/chain/estimates.rs`
+- Test: `test_two_wild_estimates_among_three_set_no_fee` in `testing/faults/tests/test_chain_fees.py`, and `a_leap_in_the_estimate_that_no_block_has_shown_takes_three_nodes` in `crates/claims/tests/chain/estimates.rs`
 
 **How it showed.** Two nodes said 1,500 sat/vB while two replicas were down. Blocks asked 2, and a penalty paid 2,050.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the fixes to fees
-- Test: `test_a_high_floor_sets_no_fee_where_its_node_has_the_only_estimate` in `faults/tests/test_chain_fees.py`, and `two_high_floors_among_three_set_no_fee` and `a_high_floor_sets_no_fee_where_no_node_has_an_estimate` in `crates/claims/tests/chain/rates.rs`
+- Test: `test_a_high_floor_sets_no_fee_where_its_node_has_the_only_estimate` in `testing/faults/tests/test_chain_fees.py`, and `two_high_floors_among_three_set_no_fee` and `a_high_floor_sets_no_fee_where_no_node_has_an_estimate` in `crates/claims/tests/chain/rates.rs`
 
 **How it showed.** Blocks asked 2 sat/vB, one floor was 400, and the other four nodes had no estimate. Ten closes paid 1,997,526 sat, where 7,820 would do. Two such floors with two replicas down do the same.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a review
-- Test: `test_the_advice_of_a_withdrawal_after_a_total_loss_works_however_the_file_is_saved` in `faults/tests/test_operator_messages.py`
+- Test: `test_the_advice_of_a_withdrawal_after_a_total_loss_works_however_the_file_is_saved` in `testing/faults/tests/test_operator_messages.py`
 
 **How it showed.** It said to write the backup's birth into a file that held it already.
 

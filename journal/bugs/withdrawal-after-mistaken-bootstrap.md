@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the operator's tools
-- Test: `test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve` in `faults/tests/test_operator_wallet.py`
+- Test: `test_a_mistaken_bootstrap_does_not_free_the_real_clusters_reserve` in `testing/faults/tests/test_operator_wallet.py`
 
 **How it showed.** The five disks were not mounted, and the empty stores were bootstrapped. With no channel in sight, the whole reserve was withdrawn.
 

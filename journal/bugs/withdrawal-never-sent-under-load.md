@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: an independent tester of the operator's tools
-- Test: `test_a_withdrawal_is_sent_while_payments_come_and_go` in `faults/tests/test_operator_wallet.py`
+- Test: `test_a_withdrawal_is_sent_while_payments_come_and_go` in `testing/faults/tests/test_operator_wallet.py`
 
 **How it showed.** 12 of 13 tries ended with "the wallet or its reserve has changed".
 

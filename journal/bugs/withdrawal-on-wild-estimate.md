@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the operator's tools
-- Test: `test_one_wild_node_does_not_set_a_withdrawals_fee` in `faults/tests/test_operator_wallet.py`
+- Test: `test_one_wild_node_does_not_set_a_withdrawals_fee` in `testing/faults/tests/test_operator_wallet.py`
 
 **How it showed.** One node said 1,500 sat/vB while blocks asked 2, and a withdrawal paid 50,964,000 sat in fees.
 

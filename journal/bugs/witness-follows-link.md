@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: security
 - Found by: an independent tester of the guards and limits
-- Test: `test_a_replica_writes_through_no_link_in_its_witness_folder` in `faults/tests/test_operator_hosts.py`
+- Test: `test_a_replica_writes_through_no_link_in_its_witness_folder` in `testing/faults/tests/test_operator_hosts.py`
 
 **How it showed.** After a reboot, another user had made the folder under `/dev/shm` first. The replica wrote its witness through the link.
 

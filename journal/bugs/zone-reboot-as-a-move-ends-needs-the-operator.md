@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a review
-- Test: `test_a_zone_that_reboots_before_a_successor_has_rejoined_comes_back_by_itself` in `faults/tests/test_moves.py`
+- Test: `test_a_zone_that_reboots_before_a_successor_has_rejoined_comes_back_by_itself` in `testing/faults/tests/test_moves.py`
 
 **How it showed.** With all five up, the cluster refuses updates and closes until `replace`. Nothing is lost. After a drain the window is one comparison of summaries, since [the copying comes first](zone-reboot-during-a-move-needs-the-operator.md). After a repair it is the whole copy.
 

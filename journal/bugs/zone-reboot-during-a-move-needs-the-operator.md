@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a review
-- Test: `test_a_zone_that_reboots_during_a_drain_comes_back_by_itself` in `faults/tests/test_moves.py`
+- Test: `test_a_zone_that_reboots_during_a_drain_comes_back_by_itself` in `testing/faults/tests/test_moves.py`
 
 **How it showed.** A healthy replica was drained. Before its successor had copied everything, the two machines of another zone lost power and came back. With all five up, the cluster refused updates and closes until `replace`. Nothing was lost. Without the move it would not have stopped at all, and a pool makes such moves by itself when it spreads.
 

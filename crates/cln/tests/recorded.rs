@@ -1,6 +1,6 @@
 //! Replays what Core Lightning has asked of the signer, with a crash at every point, and compares each reply.
 //!
-//! `python -m faults.rig.cln.record` makes the recording.
+//! `PYTHONPATH=testing python -m faults.rig.cln.record` makes the recording.
 
 use std::{
     collections::{BTreeMap, HashMap},

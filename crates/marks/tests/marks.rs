@@ -1,4 +1,4 @@
-//! The folder, and servers that misbehave. faults/tests/test_marks_bucket.py has a real one.
+//! The folder, and servers that misbehave. testing/faults/tests/test_marks_bucket.py has a real one.
 
 use std::{
     fs,

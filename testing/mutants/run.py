@@ -26,7 +26,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 # A mutant can make a check wait for ever. That counts as caught, so this is well over what any takes on 8 cores.
 TIMEOUT_S = 900
 SIMULATOR = "quorumwatch-sim"
@@ -180,7 +180,7 @@ class Scratch:
 
 
 def load() -> list[Mutant]:
-    files = [tomllib.loads(path.read_text()) for path in sorted((ROOT / "mutants").glob("*.toml"))]
+    files = [tomllib.loads(path.read_text()) for path in sorted((ROOT / "testing/mutants").glob("*.toml"))]
     return [Mutant(name, **table) for tables in files for name, table in tables.items()]
 
 

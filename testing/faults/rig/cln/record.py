@@ -34,7 +34,7 @@ def record(cln: Network) -> None:
     for peer in (payer, payee):
         router.rpc("close", peer.id)
     until(lambda: {channel["state"] for channel in router.channels()} == {"CLOSINGD_COMPLETE"}, "the closes")
-    shutil.copy(router.home / "recording.txt", HERE.parents[2] / "crates/cln/tests")
+    shutil.copy(router.home / "recording.txt", HERE.parents[3] / "crates/cln/tests")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """Blackouts and rollbacks of a loaded cluster, whose disks are images that lose what was not flushed. It needs root.
 
-python -m faults.blackouts --blackouts 100 --restores 100
+PYTHONPATH=testing python -m faults.blackouts --blackouts 100 --restores 100
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""A short run of the drill in faults/blackouts.py."""
+"""A short run of the drill in testing/faults/blackouts.py."""
 
 from faults import blackouts
 from faults.rig.mounts import needs_mounts

@@ -28,5 +28,5 @@ fn main() {
         (0u8..).zip(changes).for_each(|change| borsh::to_writer(&mut log, &change).unwrap());
         save("log", &log);
     }
-    save("trace", include_bytes!("../../testing/trace/tests/every-op.jsonl"));
+    save("trace", include_bytes!("../../trace/tests/every-op.jsonl"));
 }
