@@ -14,7 +14,7 @@ The guard could raise one channel's `cltv_expiry_delta`, as it does for all when
 
 **What holds.** A channel is [opened with slots](../fee-share.md), which the node keeps to and the cluster checks. A channel that was opened before that [keeps the risk](../../docs/channel-rules.md#channels-without-limits-of-their-own), since BOLT 2 cannot change its slots.
 
-**Mended for LDK.** At each start the guard lowers the peer's `max_accepted_htlcs` to 50 in the manager's bytes (`ldk/src/old_slots.rs`), so LDK offers no more on an old channel than on a new one. `a_start_gives_an_old_channel_its_slots` shows it.
+**Mended for LDK.** At each start the guard lowers the peer's `max_accepted_htlcs` to 50 in the manager's bytes (`ldk/src/payments/old_slots.rs`), so LDK offers no more on an old channel than on a new one. `a_start_gives_an_old_channel_its_slots` shows it.
 Core Lightning's guarded channels have all had slots.
 
 **Fix, for any other node that asks first,** and an LDK node that keeps its manager under another key. On a channel without slots, a step with a new forward is refused as `Slots` if our small offers then price out an HTLC of 20,000 sat or more in that commitment.

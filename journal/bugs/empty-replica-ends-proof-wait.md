@@ -9,6 +9,6 @@
 
 **Cause.** A cluster with no channel does not wait, and a replica judged that by its own store. One that its witness vouches for is trusted before it has caught up.
 
-**Fix.** Such a replica also needs two peers to say that they are empty (`consensus/src/proof_wait.rs`). A pong has one more byte at its end for that, which 0.3.0 ignores. At first a replica counted its own pong too, so a tester of the fixes ended the wait with two.
+**Fix.** Such a replica also needs two peers to say that they are empty (`consensus/src/trust/proof_wait.rs`). A pong has one more byte at its end for that, which 0.3.0 ignores. At first a replica counted its own pong too, so a tester of the fixes ended the wait with two.
 
 **Cost.** An empty cluster whose five processes restart waits for one round of pings.

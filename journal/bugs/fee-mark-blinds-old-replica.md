@@ -9,7 +9,7 @@
 
 **Cause.** Release 0.2.0 cannot decode `Fact::Fee`, and so loses each fetched batch that has one. The writer knows of an old replica only from its answers since the writer started.
 
-**Fix.** A replica leaves the mark out of the records that it sends to a peer of 0.2.0, which it tells by its pongs (`consensus/src/source.rs`). Such a peer is never one of the three that save a mark, and copies it once upgraded.
+**Fix.** A replica leaves the mark out of the records that it sends to a peer of 0.2.0, which it tells by its pongs (`consensus/src/repair/source.rs`). Such a peer is never one of the three that save a mark, and copies it once upgraded.
 Saving no mark until all five are known to read it would have refused a peer's fee rise whenever a writer started with a replica away.
 
 **Since.** That mechanism has gone: the node [declares its part of the fee](../fee-share.md).

@@ -9,6 +9,6 @@
 
 **Cause.** The replicas cannot check an adopted channel's secret. The guard took it for news of the store alone, and the runbook then advised a recovery.
 
-**Fix.** The node stays up and sends nothing, until each guarded channel's peer has greeted it or one has stopped the cluster (`ldk/src/hearing.rs`). A restart goes on with that. A recovery closes no guarded channel before then, and none at all if the store had been current, since a greeting can understate.
+**Fix.** The node stays up and sends nothing, until each guarded channel's peer has greeted it or one has stopped the cluster (`ldk/src/losses/hearing.rs`). A restart goes on with that. A recovery closes no guarded channel before then, and none at all if the store had been current, since a greeting can understate.
 
 **Cost.** A guarded peer that never returns holds up the recovery, until the operator closes its channel.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a developer, in the check of a test that had been loosened
-- Test: `a_short_wait_leaves_the_next_channel_the_rest_of_the_allowance` in `crates/ldk/src/announcing.rs`
+- Test: `a_short_wait_leaves_the_next_channel_the_rest_of_the_allowance` in `crates/ldk/src/signing/announcing.rs`
 
 **How it showed.** By reading. The rig had been changed to mine up to ten more blocks for an announcement.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: minor
 - Found by: a developer, in a run of many routers
-- Test: `waiting_closes_stall_on_one_report_of_no_majority` in `crates/ldk/src/stalls.rs`
+- Test: `waiting_closes_stall_on_one_report_of_no_majority` in `crates/ldk/src/signing/stalls.rs`
 
 **How it showed.** With a thousand closes waiting for their signatures, the cluster signed none.
 

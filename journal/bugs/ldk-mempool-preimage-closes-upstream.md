@@ -13,6 +13,6 @@
 
 By reading, `scan_chain` could show the monitors a made-up claim with no change to any node. But it could not take that back, since LDK then also forgets what else that block had.
 
-**Fix.** `guard.watch` is that wrapper. It shows the claim to a copy of the monitor, and hands the manager the copy's event (`ldk/src/peers_claims.rs`). The claim's outpoint comes from the cluster's record, since LDK asserts that a witness fits its output. The real monitor's event is then dropped, or LDK would report the forward twice.
+**Fix.** `guard.watch` is that wrapper. It shows the claim to a copy of the monitor, and hands the manager the copy's event (`ldk/src/payments/peers_claims.rs`). The claim's outpoint comes from the cluster's record, since LDK asserts that a witness fits its output. The real monitor's event is then dropped, or LDK would report the forward twice.
 
 **Cost.** Every node wraps its `Watch`. A claim on a revoked commitment, or on an adopted channel's close, still reaches LDK only in a block.

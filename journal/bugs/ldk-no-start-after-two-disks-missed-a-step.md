@@ -10,7 +10,7 @@ Nobody closed the adopted channel, and the payer took back 2,000,000 sat that ha
 
 **Cause.** A start has each channel's last released secret checked. A replica that lacks that state looks at three trusted ones, copies it, and answers the next try. A full disk copies no state, so it looked for ever, and only two replicas answered.
 
-**Fix.** A full disk answers the check from the look itself, if that reaches the secret (`consensus/src/suspicions.rs`). That serves the gateway and Core Lightning too. It remembers nothing, so no answer is older than its look. Of three that answer, one has saved the step, and judges by its own disk.
+**Fix.** A full disk answers the check from the look itself, if that reaches the secret (`consensus/src/trust/suspicions.rs`). That serves the gateway and Core Lightning too. It remembers nothing, so no answer is older than its look. Of three that answer, one has saved the step, and judges by its own disk.
 Skipping the check at a start was the other way. But that check is what stops a node on rolled-back machines.
 
 **Cost.** One look for each such check. A full replica of 0.5.0 still gives no answer.

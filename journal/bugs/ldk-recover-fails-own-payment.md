@@ -9,7 +9,7 @@
 
 **Cause.** LDK takes a commitment that it does not know for one without HTLCs. An own payment fails with no call to the signer or the store.
 
-**Fix.** The guard notes each payment that may have gone over a lost channel, stops LDK from retrying it, and names it in an alarm (`ldk/src/doubts.rs`). The node asks `may_have_been_paid` about each `PaymentFailed`.
+**Fix.** The guard notes each payment that may have gone over a lost channel, stops LDK from retrying it, and names it in an alarm (`ldk/src/losses/doubts.rs`). The node asks `may_have_been_paid` about each `PaymentFailed`.
 
 **Cost.** That is a new step for the node. LDK still gives the event, and nothing outside it can prevent that: it takes a preimage only from a connected peer or a commitment that its monitor knows, and the cluster keeps none of a payment that was settled off chain. So the true answer is that the outcome is unknown.
 

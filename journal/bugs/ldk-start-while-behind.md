@@ -13,4 +13,4 @@
 
 **Cost.** Such a start reads the store up to twice more. A dead node's last entry can turn up late, so without a proof it takes two later entries. After a proof one is enough, which can stop a node once for no reason.
 
-**Now.** Release 0.5.0 dropped that fix, and three rules have taken its place. A node that has seen its cluster behind signs and saves nothing more, and is told to stop once the cluster serves (`ldk/src/rollbacks.rs`). A start that finds two histories in the store's log fails with `Forked`, if two entries of the lost one are left. No adopted commitment is signed while the replicas wait for a proof, which can delay such a close by a minute after a blackout.
+**Now.** Release 0.5.0 dropped that fix, and three rules have taken its place. A node that has seen its cluster behind signs and saves nothing more, and is told to stop once the cluster serves (`ldk/src/losses/rollbacks.rs`). A start that finds two histories in the store's log fails with `Forked`, if two entries of the lost one are left. No adopted commitment is signed while the replicas wait for a proof, which can delay such a close by a minute after a blackout.

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the LDK connector
-- Test: `a_step_that_is_never_saved_gives_way_to_a_force_close_and_to_nothing_else` in `crates/ldk/src/worker.rs`
+- Test: `a_step_that_is_never_saved_gives_way_to_a_force_close_and_to_nothing_else` in `crates/ldk/src/signing/worker.rs`
 
 **How it showed.** A peer's commitment was waiting for room. The node force-closed, and 12 blocks later the cluster still had the channel open.
 

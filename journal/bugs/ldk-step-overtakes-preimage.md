@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of the LDK node
-- Test: `a_step_does_not_begin_before_the_earlier_facts_are_saved` in `crates/ldk/src/facts.rs`
+- Test: `a_step_does_not_begin_before_the_earlier_facts_are_saved` in `crates/ldk/src/signing/facts.rs`
 
 **How it showed.** The node's line stalled as a forward was settled, came back for 10 ms, and the node died. The cluster had the step and no preimage, so the next peer was paid and the payer took 2,000,000 sat back.
 

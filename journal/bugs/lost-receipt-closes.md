@@ -9,6 +9,6 @@
 
 **Cause.** A look counted a tail as saved only if no higher epoch was promised, and the new writer had not saved it again yet. Dropping that condition is unsafe, as the model's `look-heeds-promise` shows, because a tail that was copied later is no acceptance.
 
-**Fix.** A replica remembers which tails it copied under another promise than their writer's (`consensus/src/late_tails.rs`). Any other is an acceptance whatever has been promised since. The model has the rule.
+**Fix.** A replica remembers which tails it copied under another promise than their writer's (`consensus/src/tails/late_tails.rs`). Any other is an acceptance whatever has been promised since. The model has the rule.
 
 That memory ends with the process. So the close [still came after restarts](lost-receipt-and-restarts-close.md).

@@ -7,7 +7,7 @@
 
 **How it showed.** Paris forwarded nothing and failed the HTLC. After the first node saved that preimage, the cluster closed Paris's channel and claimed the failed 500,000 sat. It takes one hash at two nodes, and a peer that is away.
 
-**Cause.** The code in crates/consensus/src/hashes.rs saves it on every node's received HTLC. `with_due_heights` (crates/claims/src/tracker/deadlines.rs) cannot tell whose it is, and only HTLCs that come afterwards count as late.
+**Cause.** The code in crates/consensus/src/serve/hashes.rs saves it on every node's received HTLC. `with_due_heights` (crates/claims/src/tracker/deadlines.rs) cannot tell whose it is, and only HTLCs that come afterwards count as late.
 
 **Fix.** An HTLC that has only another node's preimage is late once the peer's newest commitment lacks it, until its own node offers, saves or settles that hash.
 The first try made it late at once. That could lose a part of an invoice that two nodes share, so a pending one is still defended.

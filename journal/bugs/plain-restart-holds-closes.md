@@ -9,4 +9,4 @@
 
 **Cause.** Every process began with the whole wait for a proof, though its witness had proved its store.
 
-**Fix.** A proven store goes on with the wait that it had logged (`consensus/src/proof_wait.rs`).
+**Fix.** A proven store goes on with the wait that it had logged (`consensus/src/trust/proof_wait.rs`).

@@ -9,4 +9,4 @@
 
 **Cause.** A process starts with the wait ahead of it, and only a peer that has outlived it can end that early. Three that restart together see the same as three that are the first back from a blackout.
 
-**Fix.** A store logs what is left of its wait, and believes that under a witness (`consensus/src/proof_wait.rs`).
+**Fix.** A store logs what is left of its wait, and believes that under a witness (`consensus/src/trust/proof_wait.rs`).

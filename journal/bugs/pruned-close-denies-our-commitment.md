@@ -7,7 +7,7 @@
 
 **How it showed.** The first answer was `holder_number` 2, and that commitment confirmed. After pruning the field was absent. It takes plain use: a close repeated after the channel is pruned.
 
-**Cause.** The code in crates/consensus/src/orders.rs reads the number from a state that pruning has dropped.
+**Cause.** The code in crates/consensus/src/close/orders.rs reads the number from a state that pruning has dropped.
 
 **Fix.** The tombstone keeps the number. One that an earlier release made has lost it.
 

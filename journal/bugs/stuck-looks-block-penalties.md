@@ -9,6 +9,6 @@
 
 **Cause.** A replica that is trusted for any channel counts as serving, so a trusted look at another channel waited for it for ever. A penalty's look queued behind those.
 
-**Fix.** Looks that need no trust have a window of their own, and the watcher's trusted look ends once the doubted leave it no majority (`consensus/src/rounds.rs`).
+**Fix.** Looks that need no trust have a window of their own, and the watcher's trusted look ends once the doubted leave it no majority (`consensus/src/close/rounds.rs`).
 
 **Cost.** Twice as many looks may be out at once.

@@ -9,4 +9,4 @@
 
 **Cause.** A peer is trusted page by page, but a lost store takes the real disk's place with its first.
 
-**Fix.** For that first page it counts only peers that are trusted for all (`consensus/src/rejoin.rs`).
+**Fix.** For that first page it counts only peers that are trusted for all (`consensus/src/trust/rejoin.rs`).

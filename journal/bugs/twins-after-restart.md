@@ -7,7 +7,7 @@
 
 **How it showed.** Each HTLC was failed within 0.2 s. One replica restarted, and 10 s later the channel was closing.
 
-**Cause.** That an HTLC came after its preimage is kept only in memory (`consensus/src/hashes.rs`).
+**Cause.** That an HTLC came after its preimage is kept only in memory (`consensus/src/serve/hashes.rs`).
 
 **Fix.** An HTLC that three replicas saw come late sets no deadline on the others either ([how](second-saving-missed.md)).
 

@@ -9,4 +9,4 @@
 
 **Cause.** The longer history won the merge, and the channel was marked as forked. The running gateway then showed a secret of the other history, which the record did not cover and which a look by the longer history did not find. That opened a setback, and no store could end it.
 
-**Fix.** The mark of a fork now holds our newest commitment of both histories, so a secret of either proves nothing new (`consensus/src/forks.rs`). A look that weighs a proof asks for every record, and not only for what adds to its own.
+**Fix.** The mark of a fork now holds our newest commitment of both histories, so a secret of either proves nothing new (`consensus/src/trust/forks.rs`). A look that weighs a proof asks for every record, and not only for what adds to its own.

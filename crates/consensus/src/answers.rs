@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use quorum::{Answer, Change, Head, Inspection, Meta, Put, Setback};
 
-use super::{
+use crate::{
     Replica,
-    exclusion::Exclusion,
-    fetcher::Fetched,
-    merge::Merge,
-    missed,
-    rejoin::{self, Rejoin},
-    shipping, tripwire, value_mender,
+    membership::exclusion::Exclusion,
+    repair::{fetcher::Fetched, merge::Merge, missed, shipping, value_mender},
+    trust::{
+        rejoin::{self, Rejoin},
+        tripwire,
+    },
 };
 
 impl Replica {
@@ -87,12 +87,15 @@ impl Replica {
                     }
                     None => {
                         if core.liveness.majority_serving(core.now) {
-                            fetched.copies.iter_mut().for_each(super::lone_tails::leave_out_if_doubted);
+                            fetched
+                                .copies
+                                .iter_mut()
+                                .for_each(crate::tails::lone_tails::leave_out_if_doubted);
                         }
                         fetched
                             .copies
                             .iter_mut()
-                            .for_each(|copy| super::lone_tails::keep_doubted(core, copy));
+                            .for_each(|copy| crate::tails::lone_tails::keep_doubted(core, copy));
                         self.catch_up.copied(core, peer, id, fetched)
                     }
                 }

@@ -13,32 +13,29 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use signer::{Signer, Vote};
 
-use super::{
-    advice::Adviser,
-    census::Census,
-    change_log::ChangeLog,
-    displaced_tails,
-    epochs::EpochAllowance,
-    fetcher::Want,
-    forks,
-    hashes::Hashes,
-    height::Height,
-    late_tails::LateTails,
-    lone_tails::DoubtedTails,
-    marks::{self, Marks},
-    missed::Missed,
-    reserve::{self, NoRoom, Reserve, Room},
-    shipping::Shipping,
-    suspicions::Suspicions,
-    tripwire,
-    trusted::{Evidence, Trusted},
-    turn::Turn,
-    unsettled::Unsettled,
-    value_mender::ValueMender,
-};
 use crate::{
     Action, Effects, Job,
+    close::height::Height,
+    health::census::Census,
     job::{ReplyTo, Work},
+    repair::{
+        change_log::ChangeLog, fetcher::Want, missed::Missed, shipping::Shipping, turn::Turn,
+        value_mender::ValueMender,
+    },
+    serve::{
+        advice::Adviser,
+        epochs::EpochAllowance,
+        hashes::Hashes,
+        reserve::{self, NoRoom, Reserve, Room},
+    },
+    tails::{displaced_tails, late_tails::LateTails, lone_tails::DoubtedTails, unsettled::Unsettled},
+    trust::{
+        forks,
+        marks::{self, Marks},
+        suspicions::Suspicions,
+        tripwire,
+        trusted::{Evidence, Trusted},
+    },
 };
 
 /// A receipt waits this long for a flush that something else needs.
@@ -79,7 +76,7 @@ pub(super) struct Core {
     pub opened_blank: bool,
     pub vector_at_start: Vector,
     pub suspicions: Suspicions,
-    /// The [wait for a proof](crate::proof_wait) lasts.
+    /// The [wait for a proof](crate::trust::proof_wait) lasts.
     pub awaits_proof: bool,
     /// The channels that the watcher has found spent during that wait, and that were not sealed then.
     pub spent: rustc_hash::FxHashSet<ChannelName>,

@@ -16,8 +16,10 @@ use quorum::{
 };
 use signer::{Attempt, Signer};
 
-use crate::RowCount;
-use crate::offered::{HTLCS_SEARCHED_PER_SIGNATURE, Offered};
+use crate::{
+    RowCount,
+    serve::offered::{HTLCS_SEARCHED_PER_SIGNATURE, Offered},
+};
 
 /// Keeps an answer to a fetch near a megabyte, so that it does not block its stream for long.
 const HTLCS_PER_ANSWER: usize = 16_384;
@@ -80,7 +82,7 @@ pub(crate) enum Work {
         lacks_from: Place,
     },
     CountRows(Box<RowCount>),
-    Values(crate::values::Reading),
+    Values(crate::serve::values::Reading),
     Ship(Gap),
     /// Stores shipments, and answers nobody.
     Adopt(Arc<[Shipment]>),
@@ -329,7 +331,10 @@ impl Job {
                 return (None, Some(Outcome(Finding::Counted(count))));
             }
             Work::Values(reading) => {
-                return (Some(self.reply.with(crate::values::read(history, self.reply, reading))), None);
+                return (
+                    Some(self.reply.with(crate::serve::values::read(history, self.reply, reading))),
+                    None,
+                );
             }
             Work::Ship(wanted) => {
                 return (

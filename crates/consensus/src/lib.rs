@@ -3,67 +3,19 @@
 //! Nothing here does I/O or reads a clock. Events go in and effects come out, so the same code runs in the server
 //! and in the seeded simulator.
 
-mod acceptor;
-mod advice;
 mod answers;
-mod birth;
-mod catch_up;
-mod census;
-mod change_log;
-mod contacts;
+mod close;
 mod core;
-mod covers;
-mod decisions;
-mod demand;
-mod displaced_tails;
 mod effects;
-mod epochs;
-mod event_log;
-mod exclusion;
-mod facts;
-mod fetcher;
-mod forks;
-mod freezer;
-mod hashes;
-mod height;
-mod hung;
+mod health;
 mod job;
-mod kinship;
-mod late_tails;
-mod lone_tails;
-mod marks;
-mod mender;
-mod merge;
-mod missed;
-mod moves;
-mod offered;
-mod on_chain;
-mod orders;
-mod pages;
-mod proof_wait;
-mod rejoin;
-mod rejoin_quorum;
+mod membership;
+mod repair;
 mod requests;
-mod reserve;
-mod rota;
-mod rounds;
-mod saving;
-mod shipping;
-mod source;
-mod status;
-mod successor;
+mod serve;
 mod surroundings;
-mod suspicions;
-mod tripwire;
-mod trust_log;
-mod trusted;
-mod turn;
-mod twins;
-mod unsettled;
-mod value_mender;
-mod values;
-mod vitals;
-mod voter;
+mod tails;
+mod trust;
 
 use std::{mem, sync::Arc};
 
@@ -74,32 +26,34 @@ use quorum::{
 };
 use signer::Signer;
 
-pub(crate) use self::mender::RowCount;
+pub(crate) use self::repair::mender::RowCount;
 use self::{
-    birth::Unborn,
-    catch_up::CatchUp,
+    close::{
+        freezer::Freezer,
+        rounds::{Phase, Purpose, Rounds},
+    },
     core::Core,
-    event_log::EventLog,
-    exclusion::Exclusion,
-    freezer::Freezer,
-    mender::Mender,
-    pages::Pages,
-    proof_wait::ProofWait,
-    rejoin::{Herald, Rejoin},
-    rounds::{Phase, Purpose, Rounds},
-    trusted::{Evidence, Trusted},
-    twins::Twins,
+    membership::{birth::Unborn, exclusion::Exclusion, twins::Twins},
+    repair::{catch_up::CatchUp, mender::Mender, pages::Pages},
+    serve::event_log::EventLog,
+    trust::{
+        proof_wait::ProofWait,
+        rejoin::{Herald, Rejoin},
+        trusted::{Evidence, Trusted},
+    },
 };
 pub use self::{
     effects::{Action, Effects, Notice},
-    exclusion::EXCLUDE_AFTER,
     job::{Job, Outcome},
-    marks::{MarkCall, MarkReply, MarkRequest, ObjectVersion},
-    moves::{Fitness, REVIEW_MOVES_EVERY},
-    pages::SCAN_CHANNELS,
-    shipping::LeastShipped,
-    trust_log::TrustState,
-    turn::TURN_WORK,
+    membership::{
+        exclusion::EXCLUDE_AFTER,
+        moves::{Fitness, REVIEW_MOVES_EVERY},
+    },
+    repair::{pages::SCAN_CHANNELS, shipping::LeastShipped, turn::TURN_WORK},
+    trust::{
+        marks::{MarkCall, MarkReply, MarkRequest, ObjectVersion},
+        trust_log::TrustState,
+    },
 };
 use crate::job::{Finding, Work};
 
@@ -109,30 +63,30 @@ pub struct Replica {
     rounds: Rounds,
     freezer: Freezer,
     mender: Mender,
-    undelivered: hung::Undelivered,
+    undelivered: health::hung::Undelivered,
     catch_up: CatchUp,
     pages: Pages,
     rejoin: Option<Rejoin>,
     herald: Herald,
-    origins: kinship::Origins,
+    origins: membership::kinship::Origins,
     exclusion: Exclusion,
     proof_wait: ProofWait,
     twins: Twins,
-    moves: moves::Moves,
-    progress: successor::Progress,
-    trust_log: trust_log::TrustLog,
+    moves: membership::moves::Moves,
+    progress: membership::successor::Progress,
+    trust_log: trust::trust_log::TrustLog,
     /// The peers of this birth that are of another cluster all the same.
     strangers: ReplicaSet,
     unborn: Option<Unborn>,
-    facts: facts::Incoming,
-    demand: demand::Demand,
-    saving: saving::Saving,
+    facts: serve::facts::Incoming,
+    demand: serve::demand::Demand,
+    saving: health::saving::Saving,
     events: EventLog,
-    findings: on_chain::Findings,
+    findings: close::on_chain::Findings,
     chain: ChainStatus,
     settings: SettingsReport,
-    pulses: vitals::Pulses,
-    contacts: contacts::Contacts,
+    pulses: health::vitals::Pulses,
+    contacts: serve::contacts::Contacts,
 }
 
 impl Replica {
@@ -168,35 +122,35 @@ impl Replica {
             freezer: Freezer::default(),
             catch_up: CatchUp::default(),
             mender: Mender::default(),
-            undelivered: hung::Undelivered::default(),
+            undelivered: health::hung::Undelivered::default(),
             pages: Pages::default(),
             rejoin: None,
             herald: Herald::default(),
-            origins: kinship::Origins::default(),
+            origins: membership::kinship::Origins::default(),
             exclusion: Exclusion::new(now),
             proof_wait: ProofWait::new(&core, proven, condition),
             twins: Twins::default(),
-            moves: moves::Moves::new(now),
-            progress: successor::Progress::new(now),
-            trust_log: trust_log::TrustLog::default(),
+            moves: membership::moves::Moves::new(now),
+            progress: membership::successor::Progress::new(now),
+            trust_log: trust::trust_log::TrustLog::default(),
             strangers: ReplicaSet::default(),
             unborn: None,
-            facts: facts::Incoming::default(),
-            demand: demand::Demand::default(),
-            saving: saving::Saving::default(),
+            facts: serve::facts::Incoming::default(),
+            demand: serve::demand::Demand::default(),
+            saving: health::saving::Saving::default(),
             events: EventLog::new(core.run, &core.census),
-            findings: on_chain::Findings::default(),
+            findings: close::on_chain::Findings::default(),
             chain: ChainStatus::default(),
             settings: SettingsReport::default(),
-            pulses: vitals::Pulses::default(),
-            contacts: contacts::Contacts::default(),
+            pulses: health::vitals::Pulses::default(),
+            contacts: serve::contacts::Contacts::default(),
             core,
         };
-        tripwire::tell_watcher(&mut replica.core);
+        trust::tripwire::tell_watcher(&mut replica.core);
         let Core { effects, image, .. } = &mut replica.core;
         effects.now.extend(image.added_nodes.keys().map(|node| Action::Notify(Notice::AddedNode(*node))));
         if replica.core.image.meta.birth.is_some() {
-            birth::take_up_birth(&mut replica.core);
+            membership::birth::take_up_birth(&mut replica.core);
             if !proven {
                 replica.rejoin = Some(Rejoin::begin(&mut replica.core, condition == Condition::Blank));
             }
@@ -288,7 +242,7 @@ impl Replica {
             return self.follow_up();
         }
         self.mender.tick(core);
-        value_mender::tick(core);
+        repair::value_mender::tick(core);
         self.freezer.tick(core, &mut self.rounds);
         self.pages.go_on(core);
         if let Some(rejoin) = &mut self.rejoin {
@@ -297,8 +251,8 @@ impl Replica {
         self.exclusion.tick(core);
         self.herald.tick(core);
         self.origins.tick(core);
-        suspicions::start_looks(core, &mut self.rounds);
-        missed::start_looks(core, &mut self.rounds);
+        trust::suspicions::start_looks(core, &mut self.rounds);
+        repair::missed::start_looks(core, &mut self.rounds);
         self.catch_up();
         self.follow_up();
     }
@@ -307,7 +261,7 @@ impl Replica {
         // A rejoin that is getting on copies everything anyway.
         let follow_peers = self.is_new_successor()
             || self.rejoin.as_ref().is_none_or(|rejoin| rejoin.is_stuck(self.core.now));
-        if tripwire::keeps_apart(&self.core) {
+        if trust::tripwire::keeps_apart(&self.core) {
             return;
         }
         self.catch_up.is_successor = self.is_new_successor();
@@ -327,17 +281,19 @@ impl Replica {
     pub fn finished(&mut self, now: Time, outcome: Outcome) {
         self.core.now = now;
         match outcome.0 {
-            Finding::Verdicts(verdicts) => verdicts.iter().for_each(|v| acceptor::judge(&mut self.core, v)),
+            Finding::Verdicts(verdicts) => {
+                verdicts.iter().for_each(|v| serve::acceptor::judge(&mut self.core, v))
+            }
             Finding::Copied(reply, answer, verdicts) => {
-                verdicts.iter().for_each(|verdict| acceptor::judge(&mut self.core, verdict));
-                source::send_copies(&mut self.core, reply, *answer);
+                verdicts.iter().for_each(|verdict| serve::acceptor::judge(&mut self.core, verdict));
+                repair::source::send_copies(&mut self.core, reply, *answer);
             }
             Finding::Facts(offered) => self.facts.checked.extend(offered),
-            Finding::Rows(reply, channel, rows) => mender::send(&mut self.core, reply, channel, rows),
+            Finding::Rows(reply, channel, rows) => repair::mender::send(&mut self.core, reply, channel, rows),
             Finding::Counted(count) => self.mender.counted(&mut self.core, *count),
-            Finding::Packed(reply, shipment) => shipping::send(&mut self.core, reply, shipment),
+            Finding::Packed(reply, shipment) => repair::shipping::send(&mut self.core, reply, shipment),
             Finding::Adopted { id, is_stored } => {
-                shipping::adopted(&mut self.core, id, is_stored);
+                repair::shipping::adopted(&mut self.core, id, is_stored);
                 self.turn_pages();
             }
             Finding::NextTurn => self.next_turn(),
@@ -375,7 +331,7 @@ impl Replica {
 
     /// It is full and doubted. Its looks count only its trusted peers, and they have to freeze for it.
     pub fn relies_on_peers(&self) -> bool {
-        missed::relies_on_peers(&self.core)
+        repair::missed::relies_on_peers(&self.core)
     }
 
     /// Freezes the channel, when it is this replica's turn. The caller must have found its reason in a
@@ -433,7 +389,7 @@ impl Replica {
         let rejoined = meta.rejoined.merged(theirs);
         if rejoined != meta.rejoined {
             if rejoined.of(me) != meta.rejoined.of(me) {
-                displaced_tails::meet_stand_in(&mut self.core, rejoined.of(me));
+                tails::displaced_tails::meet_stand_in(&mut self.core, rejoined.of(me));
             }
             let meta = self.core.image.meta;
             // In one record, or a crash could leave the store with no sign that it is old.
@@ -462,7 +418,7 @@ impl Replica {
 
     /// Passes on what one role has left for another.
     fn follow_up(&mut self) {
-        late_tails::look_after_takeover(&mut self.core, &mut self.rounds);
+        tails::late_tails::look_after_takeover(&mut self.core, &mut self.rounds);
         while let Some(ended) = self.rounds.next_ended(&mut self.core) {
             let core = &mut self.core;
             match ended.purpose {
@@ -487,7 +443,7 @@ impl Replica {
                 Purpose::Missed => {
                     let view = ended.result.ok().map(|agreed| agreed.view);
                     view.iter().for_each(|view| self.tell_taken_back(view));
-                    missed::looked(&mut self.core, ended.id, view)
+                    repair::missed::looked(&mut self.core, ended.id, view)
                 }
                 Purpose::Settling => {}
                 Purpose::Freeze => self.freezer.advance(core, &mut self.rounds, ended),
@@ -495,14 +451,14 @@ impl Replica {
         }
         let core = &mut self.core;
         for (id, was_frozen) in mem::take(&mut core.seal_changes) {
-            displaced_tails::keep_shares_if_frozen_short(core, id);
-            proof_wait::release_if_frozen(core, id);
+            tails::displaced_tails::keep_shares_if_frozen_short(core, id);
+            trust::proof_wait::release_if_frozen(core, id);
             if let Some((state, _)) = core.record(id).frozen().filter(|_| !was_frozen) {
                 self.events.push(Event::Frozen { channel: id, holder_number: state.holder_number() });
             }
             self.freezer.seal_changed(core, id);
         }
-        match tripwire::keeps_apart(core) {
+        match trust::tripwire::keeps_apart(core) {
             true => core.lacking.clear(),
             false => self.catch_up.fetch_urgent(core),
         }

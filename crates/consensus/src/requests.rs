@@ -2,11 +2,17 @@
 
 use quorum::{Address, Answer, Head, Loss, MAX_RECEIPTS, Refusal, Request, Setback};
 
-use super::{
-    Replica, acceptor, advice, core::Core, exclusion, facts, hung, kinship, mender, orders::Order, source,
-    suspicions, values, voter,
+use crate::{
+    Action, Notice, Replica,
+    close::{orders::Order, voter},
+    core::Core,
+    health::hung,
+    job::ReplyTo,
+    membership::{exclusion, kinship},
+    repair::{mender, source},
+    serve::{acceptor, advice, facts, values},
+    trust::suspicions,
 };
-use crate::{Action, Notice, job::ReplyTo};
 
 impl Replica {
     /// `asker` names a node and an epoch only if a node asks.
@@ -53,7 +59,7 @@ impl Replica {
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),
             Request::Rejoined(theirs, cold_start) => {
                 if let Address::Replica(_) = reply.to {
-                    super::rejoin::hear_of_cold_start(core, cold_start);
+                    crate::trust::rejoin::hear_of_cold_start(core, cold_start);
                     self.merge_rejoined(&theirs);
                 }
             }
@@ -103,7 +109,7 @@ impl Replica {
             Request::Rows { wanted, least_saved, receipt } => {
                 mender::serve(core, reply, wanted, least_saved, receipt)
             }
-            Request::Ship { channel, from } => super::shipping::serve(core, reply, channel, from),
+            Request::Ship { channel, from } => crate::repair::shipping::serve(core, reply, channel, from),
             Request::Page { scope, rejoined, readmit } => {
                 let Address::Replica(peer) = reply.to else { return };
                 if readmit {

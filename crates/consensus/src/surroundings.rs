@@ -7,10 +7,10 @@ use policy::Limits;
 use quorum::{ChainStatus, DiskStatus, Event, Gaps, Request, SettingsReport, Time};
 use signer::Signer;
 
-use super::Replica;
+use crate::Replica;
 
 impl Replica {
-    /// In place of [`EXCLUDE_AFTER`](super::EXCLUDE_AFTER). Any delay is safe.
+    /// In place of [`EXCLUDE_AFTER`](crate::EXCLUDE_AFTER). Any delay is safe.
     pub fn set_exclusion_delay(&mut self, delay: Duration) {
         self.exclusion.delay = delay;
     }
@@ -53,7 +53,7 @@ impl Replica {
             self.core.reserve = Default::default();
         }
         (self.core.disk, self.core.live_nodes) = (disk, self.core.image.live_nodes().count() as u64);
-        crate::value_mender::ValueMender::take_up(&mut self.core, &gaps.values);
+        crate::repair::value_mender::ValueMender::take_up(&mut self.core, &gaps.values);
         self.mender.take_up(&mut self.core, gaps).into_iter().for_each(|alarm| self.events.push(alarm));
     }
 
@@ -83,10 +83,11 @@ impl Replica {
     /// To be called every second, and with `None` as soon as a closed channel might be taken for open.
     pub fn set_cover(&mut self, now: Time, measure: Option<quorum::WalletMeasure>) {
         // Beside peers that are still rejoining the cover goes on, and ages: the writer adds what it has admitted since.
-        let is_level = self.catch_up.level_as_of().is_some_and(|at| now < at + crate::advice::COVER_LASTS);
+        let is_level =
+            self.catch_up.level_as_of().is_some_and(|at| now < at + crate::serve::advice::COVER_LASTS);
         let behind_by = self.lag(now).filter(|_| is_level);
         let (census, live_nodes) = (&self.core.census, self.core.image.live_nodes().count());
-        let covers = measure.map(|measure| crate::covers::Covers::divide(measure, census, live_nodes));
+        let covers = measure.map(|measure| crate::serve::covers::Covers::divide(measure, census, live_nodes));
         self.core.adviser.set_covers(now, covers, behind_by);
     }
 

@@ -20,33 +20,31 @@ use tokio::{
 
 use crate::{
     Notice,
-    adopted::Adopted,
-    announcing::Announcing,
-    backup::BackupAlarm,
-    bursts::Bursts,
-    chain_scan::ChainScan,
-    claims::Claims,
     cluster::Cluster,
-    comparison::Findings,
     connections::Connections,
     convert::LdkChannelId,
-    directory::Directory,
-    earned::Earned,
-    facts::Barrier,
-    forwarding::Forwarding,
-    inbound::Inbound,
-    ledger::{Ledger, Stage},
-    limits::Limiting,
+    losses::{
+        backup::BackupAlarm, comparison::Findings, earned::Earned, proofs, unknown_payments::UnknownPayments,
+    },
     news::News,
     node_store::Store,
-    outbox::Outbox,
-    peers_claims::PeersClaims,
-    proofs,
-    stalls::Stalls,
+    payments::{
+        bursts::Bursts, claims::Claims, forwarding::Forwarding, inbound::Inbound, limits::Limiting,
+        peers_claims::PeersClaims,
+    },
+    signing::{
+        adopted::Adopted,
+        announcing::Announcing,
+        directory::Directory,
+        facts::Barrier,
+        ledger::{Ledger, Stage},
+        outbox::Outbox,
+        stalls::Stalls,
+        worker,
+    },
+    startup::chain_scan::ChainScan,
     store::Commits,
     subscription,
-    unknown_payments::UnknownPayments,
-    worker,
 };
 
 pub(crate) struct Desk {
@@ -66,7 +64,7 @@ pub(crate) struct Desk {
     /// False until LDK's channels have been compared with the cluster's, and for good if they are behind.
     pub may_sign: watch::Sender<bool>,
     pub has_stopped: AtomicBool,
-    /// See [`crate::hearing`].
+    /// See [`crate::losses::hearing`].
     pub is_hearing: AtomicBool,
     pub proof_turns: Semaphore,
     pub earned: Mutex<Earned>,

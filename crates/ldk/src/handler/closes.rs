@@ -11,7 +11,7 @@ use lightning::ln::{
     msgs::{ChannelReestablish, ErrorAction, MessageSendEvent, Shutdown},
 };
 
-use crate::{bursts::Link, convert::LdkChannelId, store::Saving};
+use crate::{convert::LdkChannelId, payments::bursts::Link, store::Saving};
 
 /// No message tells that no HTLC will follow. The peer's own follow within one write to its disk.
 const TIME_FOR_LATE_HTLCS: Duration = Duration::from_millis(500);

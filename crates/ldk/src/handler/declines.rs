@@ -13,7 +13,7 @@ use lightning::{
     util::config::UserConfig,
 };
 
-use crate::{Notice, desk::Desk, silent::Silent};
+use crate::{Notice, desk::Desk, startup::silent::Silent};
 
 /// False also for an onion that does not open.
 pub(super) fn pays_node(htlc: &UpdateAddHTLC, keys: &impl Deref<Target: NodeSigner>, height: u32) -> bool {

@@ -32,7 +32,12 @@ use lightning::{
 use parking_lot::{Mutex, RwLock};
 
 use self::{closes::HeldBack, stale_offers::StaleOffers, unheard::Unheard};
-use crate::{adopted::Adoption, convert::LdkChannelId, desk::Desk, proofs, stalls};
+use crate::{
+    convert::LdkChannelId,
+    desk::Desk,
+    losses::proofs,
+    signing::{adopted::Adoption, stalls},
+};
 
 /// The `PeerManager`'s `chan_handler`, from [`Guard::channel_handler`](crate::Guard::channel_handler).
 ///

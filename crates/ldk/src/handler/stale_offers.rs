@@ -9,7 +9,7 @@ use std::{collections::HashSet, mem};
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::{MessageSendEvent, UpdateAddHTLC};
 
-use crate::bursts::Link;
+use crate::payments::bursts::Link;
 
 #[derive(Default)]
 pub(super) struct StaleOffers(Vec<MessageSendEvent>);

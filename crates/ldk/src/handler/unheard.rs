@@ -10,7 +10,7 @@ use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::{ErrorAction, MessageSendEvent};
 use parking_lot::Mutex;
 
-use crate::{bursts::Link, desk::Desk};
+use crate::{desk::Desk, payments::bursts::Link};
 
 #[derive(Default)]
 pub(super) struct Unheard(Mutex<HashSet<Link>>);

@@ -96,7 +96,7 @@ fn change_of((key, bytes): (Key, Option<Bytes>)) -> Change {
 
 pub(crate) struct Commits {
     pub appender: Arc<Appender>,
-    /// See [`crate::migration::PROOFS`].
+    /// See [`crate::startup::migration::PROOFS`].
     pub old_proofs: Option<Arc<[u8]>>,
     pub(super) tokens: Tokens,
     pub ballast: Ballast,

@@ -51,7 +51,7 @@ pub(crate) use self::{
     moving::Move,
     tokens::StandIn,
 };
-use crate::{StartError, cluster::Cluster, desk::Desk, migration, news::News};
+use crate::{StartError, cluster::Cluster, desk::Desk, news::News, startup::migration};
 
 type Eventually<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 

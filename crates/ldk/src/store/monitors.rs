@@ -26,7 +26,7 @@ use crate::{
     GuardedSigner, Notice,
     convert::{self, LdkChannelId},
     desk::{Desk, Guarded},
-    outbox::Asked,
+    signing::outbox::Asked,
 };
 
 /// A monitor grows with every commitment for ever, and a peer can make it grow fast. While the store is crowded, a

@@ -21,7 +21,7 @@ use lightning_persister::fs_store::FilesystemStore;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{delta::Bytes, keys, log::Key};
-use crate::{StartError, standing::Standing};
+use crate::{StartError, startup::standing::Standing};
 
 /// Ends the name of whatever is put aside.
 const MOVED: &str = "_moved_to_quorumwatch";

@@ -16,7 +16,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{Commits, eras::MARKS, keys};
-use crate::migration;
+use crate::startup::migration;
 
 /// No page begins like either.
 const TOKEN: [u8; 1] = [129];

@@ -10,7 +10,8 @@ use crate::cluster::Cluster;
 fn the_values_of_each_release_are_kept() {
     for release in ["0.2.0", "0.3.0", "0.4.0"] {
         let folder = tempfile::tempdir().unwrap();
-        let archive = format!("{}/../../testing/faults/releases/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let archive =
+            format!("{}/../../testing/faults/releases/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         assert!(Command::new("tar").args(["-xf", &archive]).current_dir(&folder).status().unwrap().success());
         let cluster =
             Cluster::provision_with(wire::ReplicaConfig::load(&folder.path().join("replica0")).unwrap().seed);
