@@ -560,6 +560,11 @@ impl Lanes {
             SaveEnding::Refused(refusal) => {
                 self.admission.not_saved(link.now, channel);
                 link.send(ReplicaSet::ALL, 0, Request::Withdraw(channel));
+                // Only a fault of the step itself is found everywhere. Else the other two may hold it, and a freeze adopt it.
+                if !matches!(refusal, Refusal::Invalid(_) | Refusal::OverLimit(_) | Refusal::BadRequest(_)) {
+                    self.tips.forget(channel);
+                    return self.refuse_unsent(link, channel, &refusal);
+                }
                 // No writer can have saved an invalid opening, so it needs no veto, which would leave a record.
                 if for_caller && is_opening(save.update()) && matches!(refusal, Refusal::Invalid(_)) {
                     self.answer_first(link, channel, Err(refusal.into()));

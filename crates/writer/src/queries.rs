@@ -267,6 +267,8 @@ impl Queries {
                 let is_split = *is_split || (refusal == Refusal::ClusterBehind && send_one_by_one(link, set));
                 Err(if is_split { Error::Unknown } else { refusal.into() })
             }
+            // The step may be in the frozen state, whatever stops the question.
+            (Some(Ending::Refused(_)), Request::Recall { .. }) => Err(Error::Unknown),
             (Some(Ending::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Ending::Sealed), _) => Err(Error::Closing),
             (None, Request::Facts(set)) if call.is_hopeless(link) => {

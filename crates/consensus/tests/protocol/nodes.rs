@@ -125,6 +125,52 @@ fn a_removed_node_stays_out_and_a_replica_that_was_away_learns_of_it() {
     bench.advance(0, A, 1);
 }
 
+/// Removes `PARIS` at three replicas, which then reboot. While they are doubted they refuse its writer, and cannot fence it.
+fn remove_in_silence(bench: &mut Bench, reaches: fn(u8, &Message) -> bool) {
+    bench.pass_only(move |from, to, message| match (from, to) {
+        (Address::Client(1), Address::Replica(index)) => {
+            reaches(index, message) && !is_request(message, |asked| matches!(asked, Request::Ping))
+        }
+        (Address::Replica(_), Address::Replica(_)) => false,
+        _ => true,
+    });
+    for index in 0..3 {
+        bench.decide(index, Decision::RemoveNode(PARIS));
+        bench.kill(index);
+        bench.start(index, Condition::Unproven);
+    }
+}
+
+#[test]
+fn a_step_that_two_replicas_took_as_its_node_was_removed_is_not_called_refused() {
+    let mut bench = two_nodes();
+    bench.advance(1, P, 1);
+    bench.run(1, Operation::Read { channel: P }).unwrap();
+    remove_in_silence(&mut bench, |_, _| true);
+    let step = bench.next_step(P, 2);
+    let told = bench.save(1, P, step);
+    // A close that meets either of them freezes the channel with that step.
+    assert!([3, 4].iter().all(|index| bench.record(*index, P).tail.is_some()));
+    assert_eq!(told, Err(Error::Unknown));
+}
+
+#[test]
+fn a_step_that_a_close_has_frozen_is_not_called_refused_once_its_node_is_removed() {
+    let mut bench = two_nodes();
+    let step = bench.next_step(P, 1);
+    bench.pass_only(|_, _, message| !matches!(message.body, Body::Answer(Answer::Accepted(_))));
+    let ticket = bench.submit(1, Operation::Update { channel: P, step });
+    bench.wait(20);
+    let is_recall = |message: &Message| is_request(message, |asked| matches!(asked, Request::Recall { .. }));
+    bench.pass_only(move |_, _, message| {
+        !is_recall(message) && !matches!(message.body, Body::Answer(Answer::Accepted(_)))
+    });
+    assert_eq!(bench.close(1, P), Ok(1));
+    bench.wait_until(|bench| bench.held.iter().any(|(.., message)| is_recall(message)));
+    remove_in_silence(&mut bench, |index, _| index < 3);
+    assert_eq!(bench.result(ticket).err(), Some(Error::Unknown));
+}
+
 #[test]
 fn a_replica_that_missed_the_removal_closes_nothing_for_an_order_with_no_epoch() {
     let mut bench = two_nodes();
