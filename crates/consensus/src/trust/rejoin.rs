@@ -154,6 +154,7 @@ impl Rejoin {
             }
             Ok(Step::Void) => self.sweep = Merge::new(core, Scope::From(core.trusted.frontier())),
             Err(lack) => {
+                let lack = self.first_to_mend(core, lack);
                 self.note(core, lack);
                 let pause = self.pause_for(lack);
                 self.sweep.start_again(core, core.now + pause);
@@ -162,6 +163,16 @@ impl Rejoin {
         self.tick_busy(core);
         if core.trusted.anything() {
             self.first_page_at.get_or_insert(core.now);
+        }
+    }
+
+    /// An empty store asks for `replace` only once nothing else is lacking for any page. So one that waits for that
+    /// must look as far ahead, or each would leave it to the other to call the operator.
+    fn first_to_mend(&self, core: &Core, lack: Lack) -> Lack {
+        let awaits_another = lack == Lack::Replacement && (!core.is_lost() || core.trusted.is_replaced());
+        match awaits_another && self.quorum_once_readmitted(core) == Err(Lack::Vouchers) {
+            true => Lack::Vouchers,
+            false => lack,
         }
     }
 

@@ -480,3 +480,24 @@ fn a_put_waits_for_the_flush_of_its_token() {
     assert!(writes.iter().any(|write| matches!(write.change, Change::Tokens(_))));
     assert!(has_mark(&after_flush) && !has_mark(&now));
 }
+
+#[test]
+fn a_status_says_what_is_awaited_beside_a_store_that_is_half_rebuilt() {
+    let mut bench = marking();
+    crate::values::put(&mut bench, 0, 1, b"on the second page").unwrap();
+    bench.pass_only(|_, _, message| {
+        !matches!(&message.body, Body::Request(Request::Page { scope: Scope::From(id), .. }) if id.is_value())
+    });
+    bench.restore(2, Disk::default());
+    bench.wait_until(|bench| matches!(bench.status(2).trust, Trust::Doubted { channels_trusted: 1.., .. }));
+    bucket(&mut bench).objects.pop_first();
+    [0, 1].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.restore(3, Disk::default());
+    bench.heal();
+    bench.wait(3_000);
+    assert_eq!((bench.trusted(), those(&bench, |store| store.awaits_attest)), (vec![4], vec![0]));
+
+    attest(&mut bench, &[0]);
+    those(&bench, |store| store.awaits_replace).into_iter().for_each(|index| bench.replace(index));
+    bench.wait_until(|bench| bench.trusted() == ALL);
+}
