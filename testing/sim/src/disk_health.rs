@@ -40,6 +40,9 @@ impl World {
         self.record.path(disk.is_full, "a full disk refuses updates");
         self.record.path(!gaps.list().is_empty(), "a gap in history");
         self.record.path(!gaps.values.is_empty(), "a damaged value");
+        if !disk.takes_updates() {
+            self.oracle.lacks_room();
+        }
         if disk.damaged.is_empty() {
             self.oracle.has_no_gap(index);
         }

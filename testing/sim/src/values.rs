@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use channel::NodeId;
-use quorum::{Address, History, MAX_VALUE_BYTES, ReplicaSet, ValueId, replicas};
+use quorum::{Address, History, MAX_VALUE_BYTES, ReplicaSet, Time, ValueId, replicas};
 use writer::Operation;
 
 use crate::{
     client::OPERATOR,
     dice::{Dice, ms},
     faults::Fault,
+    host::Host,
     network::{Cut, EVERYONE, parties},
     settle::Pending,
     traffic::Kind,
@@ -39,6 +40,12 @@ impl ValuePlan {
             ids: if has_large_values { LARGE_VALUES } else { dice.pick(&[1, 2, 6]) },
             has_large_values,
         }
+    }
+}
+
+impl Host {
+    fn has_had_no_time_to_give_values(&self, now: Time) -> bool {
+        now < self.values_unreadable_until.max(self.values_cut_off_until) + TIME_TO_COPY
     }
 }
 
@@ -79,6 +86,9 @@ impl World {
             until: at(rebuilding),
         };
         self.network.cuts.extend([Cut { to: EVERYONE, kinds: Kind::ValueCopies.bit(), ..missed }, missed]);
+        for host in self.hosts.iter_mut().filter(|host| host.has_had_no_time_to_give_values(now)) {
+            host.values_cut_off_until = missed.until;
+        }
         // Enough for a checkpoint, which takes the bytes out of memory.
         self.put_value(self.newest_writer(NodeId::FIRST), ValueId(LARGE_VALUES + 1), 20_000);
         self.after(lag, Event::Fault(Fault::EmptyDisk, rebuilt));
@@ -93,10 +103,19 @@ impl World {
         }
     }
 
+    /// A value's other holders were rebuilt while this one could not read it. They are trusted again, but for that value
+    /// this would be a third lost disk.
+    pub fn spares_last_bytes(&self, index: u8) -> bool {
+        let has_failed_reads = !self.hosts[usize::from(index)].values_unreadable_until.is_zero();
+        let is_spared = has_failed_reads && self.oracle.has_last_bytes(index);
+        self.record.path(is_spared, "a value's last copy is spared");
+        is_spared
+    }
+
     /// Whether the reads of one of these have failed until just now.
     pub fn could_not_give_values(&self, some: ReplicaSet) -> bool {
         let mut hosts = replicas().zip(&self.hosts).filter(|(index, _)| some.contains(*index));
-        hosts.any(|(_, host)| self.now < host.values_unreadable_until + TIME_TO_COPY)
+        hosts.any(|(_, host)| host.has_had_no_time_to_give_values(self.now))
     }
 
     /// Whether the others have only the stamp of some put, so that no read by them can be right.

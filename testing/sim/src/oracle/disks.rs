@@ -18,6 +18,12 @@ pub struct Disk {
     pub(super) promises: PromisesByNode,
     pub(super) channels: BTreeMap<ChannelName, Arc<Channel>>,
     pub(super) values: Registers<ValueSummary>,
+    /// The puts that it took on record without their bytes, and has not been given since.
+    pub(super) stamps_alone: Vec<ValueSummary>,
+    /// Its place among the flushes of its slot's sound disks.
+    pub(super) last_flush: u64,
+    /// A stand-in's rejoin is on record, so its peers take it for lost until its own next one, whatever it holds.
+    pub(super) is_disowned: bool,
     /// False for a new disk, and from a fault that may have lost data until the replica is trusted again.
     pub(super) sound: bool,
     /// If it has lost data, it may not know.
@@ -43,6 +49,7 @@ impl Oracle {
     pub fn trusted(&mut self, index: u8) {
         let disk = &mut self.disks[usize::from(index)];
         (disk.sound, disk.is_replaced) = (disk.meta.birth == self.birth, false);
+        disk.last_flush = self.flushes[usize::from(index)];
         self.check_all_held();
     }
 
@@ -53,6 +60,8 @@ impl Oracle {
             (image.meta, image.channels.values().map(|record| (record.id, record.clone())).collect(), owed);
         (disk.values, disk.owed_without) = (image.values.clone(), [(); REPLICAS].map(|()| disk.owed.clone()));
         (disk.is_replaced, disk.promises) = (false, image.added_nodes.clone());
+        disk.stamps_alone.retain(|put| image.values.get(put.id) == Some(put));
+        disk.is_disowned |= image.meta.rejoined.of(index) < self.rejoined.of(index);
         disk.life_at_start = image.meta.vector.of(index);
         self.note_lineage(index);
         self.looks.retain(|(looker, _), _| *looker != index);
@@ -112,6 +121,7 @@ impl Oracle {
     pub fn flushed(&mut self, index: u8, writes: &[Write]) -> bool {
         let disk = &mut self.disks[usize::from(index)];
         let (mut rejoined, before) = (false, disk.meta);
+        let promises_before = disk.all_promises();
         for write in writes {
             if let Change::Meta(meta) = write.change {
                 rejoined |= meta.trusted && !disk.meta.trusted;
@@ -122,7 +132,10 @@ impl Oracle {
             }
             disk.channels.extend(write.channel.clone().map(|record| (record.id, record)));
             match write.change {
-                Change::DamagedValue(put) => _ = disk.values.merge(put),
+                Change::DamagedValue(put) => {
+                    disk.values.merge(put);
+                    disk.stamps_alone.push(put);
+                }
                 Change::ForgetValue(put) => {
                     disk.values = disk.values.iter().copied().filter(|held| *held != put).collect();
                     let is_saved = self.values.newest.get(put.id).is_some_and(|saved| saved.summary() == put);
@@ -130,8 +143,17 @@ impl Oracle {
                 }
                 _ => {}
             }
-            write.value.iter().for_each(|value| _ = disk.values.merge(value.summary()));
+            if let Some(value) = &write.value {
+                disk.values.merge(value.summary());
+                disk.stamps_alone.retain(|put| *put != value.summary());
+            }
         }
+        let is_data = |write: &Write| write.channel.is_some() || write.value.is_some();
+        if disk.sound && (writes.iter().any(is_data) || disk.all_promises() != promises_before) {
+            self.flushes[usize::from(index)] += 1;
+            disk.last_flush = self.flushes[usize::from(index)];
+        }
+        disk.is_disowned &= !rejoined;
         let is_ours = disk.meta.birth == self.birth;
         self.note_lineage(index);
         if is_ours {

@@ -49,6 +49,10 @@ pub struct Oracle {
     rejoined: Vector,
     /// The newest incarnation in which an old copy of each replica's disk has voted, before its rejoin ended.
     voted: Vector,
+    /// How often a sound disk of each replica has flushed what a copy of it in the same life would lack.
+    flushes: [u64; REPLICAS],
+    /// Some disk has had no room for updates.
+    has_lacked_room: bool,
     disks: [Disk; REPLICAS],
     /// The rows of history, by `seq`, that only disks which had lost data can have held at some time.
     rows_maybe_lost: FxHashSet<(ChannelName, u64)>,
@@ -133,6 +137,8 @@ impl Oracle {
             birth: None,
             rejoined: Vector::default(),
             voted: Vector::default(),
+            flushes: [0; REPLICAS],
+            has_lacked_room: false,
             disks: Default::default(),
             updates: FxHashMap::default(),
             attempts: FxHashMap::default(),

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use channel::{ChannelName, NodeId};
-use quorum::{Address, Answer, Body, Epoch, Event, Insight, Message, NodeReport, Promises, Request};
+use quorum::{
+    Address, Answer, Body, Epoch, Event, Insight, Message, NodeReport, Promises, PromisesByNode, Request,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Disk, Oracle};
@@ -79,6 +81,10 @@ pub fn channels_shown_by(answer: &Answer) -> Vec<ChannelName> {
 }
 
 impl Disk {
+    pub(super) fn all_promises(&self) -> (Promises, PromisesByNode) {
+        (self.promises_to(NodeId::FIRST), self.promises.clone())
+    }
+
     pub(super) fn promises_to(&self, node: NodeId) -> Promises {
         let first = Promises { promised: self.meta.promised, announced: self.meta.announced };
         if node == NodeId::FIRST { first } else { self.promises.get(&node).copied().unwrap_or_default() }

@@ -24,6 +24,10 @@ impl Fate {
 }
 
 impl Oracle {
+    pub fn lacks_room(&mut self) {
+        self.has_lacked_room = true;
+    }
+
     pub(super) fn hold_to_its_word(&mut self, asked: &Asked, result: &Result<Reply, Error>) {
         let is_node = self.nodes.contains_key(&asked.client);
         if let (Operation::Read { .. }, Ok(Reply::Channel(view))) = (&asked.operation, result)
@@ -39,9 +43,11 @@ impl Oracle {
         }
         match (&asked.operation, result) {
             _ if !is_node => {}
-            (Operation::Read { channel }, Ok(Reply::Channel(view))) if !view.awaits_replica => {
-                self.write_off(asked, *channel, None)
+            (Operation::Read { .. }, Ok(Reply::Channel(view))) if view.awaits_replica => {
+                self.record.path(true, "a read awaits a replica with room");
+                require!(self.record, self.has_lacked_room, "only a full disk leaves a read open", "{asked}");
             }
+            (Operation::Read { channel }, Ok(Reply::Channel(_))) => self.write_off(asked, *channel, None),
             (
                 Operation::Update { channel, step },
                 Err(Error::Refused(Refusal::Invalid(_) | Refusal::OverLimit(_) | Refusal::Forward(_))),
