@@ -211,7 +211,8 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn values_are_put_and_read_again_after_every_storm() {
-    for seed in [3538, 7812, 13794, 19600, 7696, 12187, 19687] {
+    let drawn = (0..).filter(|seed| quorumwatch_sim::troubles_holders(*seed)).take(8);
+    for seed in drawn.chain([7696, 12187, 19687]) {
         let outcome = storm(seed, false);
         assert_eq!(outcome.violation, None, "{seed}");
         // Their plans draw this, so a seed that has stopped meeting it must be replaced.
