@@ -156,8 +156,7 @@ impl Rejoin {
             Err(lack) => {
                 let lack = self.first_to_mend(core, lack);
                 self.note(core, lack);
-                let pause = self.pause_for(lack);
-                self.sweep.start_again(core, core.now + pause);
+                self.look_again(core, lack);
             }
         }
         self.tick_busy(core);
@@ -184,6 +183,12 @@ impl Rejoin {
         let is_news = is_spared && !core.trusted.is_replaced();
         core.trusted.change_doubt(|doubt| doubt.is_replaced |= is_spared);
         core.trusted.set_lack(Some(lack).filter(|_| !is_news));
+    }
+
+    /// A peer may be lost since its page, with no new life to void that.
+    fn look_again(&mut self, core: &mut Core, lack: Lack) {
+        let pause = self.pause_for(lack);
+        self.sweep.start_again(core, core.now + pause);
     }
 
     /// After a plain blackout the marks are read and claimed within moments.
@@ -240,9 +245,10 @@ impl Rejoin {
                 now >= *self.gave_way_at.get_or_insert(now) + GIVE_WAY
             }
             Ok(_) => true,
+            Err(Lack::Pages) => false,
             Err(lack) => {
-                core.trusted.set_lack(Some(lack).filter(|lack| *lack != Lack::Pages).or(core.trusted.lack()));
-                false
+                core.trusted.set_lack(Some(lack));
+                return self.look_again(core, lack);
             }
         };
         if is_my_turn {

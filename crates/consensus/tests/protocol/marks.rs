@@ -501,3 +501,31 @@ fn a_status_says_what_is_awaited_beside_a_store_that_is_half_rebuilt() {
     those(&bench, |store| store.awaits_replace).into_iter().for_each(|index| bench.replace(index));
     bench.wait_until(|bench| bench.trusted() == ALL);
 }
+
+#[test]
+fn an_excluded_store_that_waits_notices_a_further_loss() {
+    let mut bench = marking();
+    bench.kill(0);
+    bucket(&mut bench).objects.pop_first();
+    // Two that excluded it would be enough for replica 4.
+    bench.pass_only(|from, _, message| {
+        from != Address::Replica(3) || !matches!(message.body, Body::Request(Request::Page { .. }))
+    });
+    for _ in 0..4 {
+        (1..5).for_each(|index| bench.decide(index, Decision::Exclude(0)));
+        bench.wait(500);
+    }
+    assert!(bench.disks[2].image.meta.excluded.contains(0));
+    bench.restore(1, Disk::default());
+    [0, 4].into_iter().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.heal();
+    bench.wait(2_000);
+    // An empty store takes no new life, so nothing voids the page that replica 0 has of the last.
+    bench.restore(3, Disk::default());
+    bench.wait(3_000);
+    assert_eq!((bench.trusted(), those(&bench, |store| store.awaits_attest)), (vec![2], vec![0]));
+
+    attest(&mut bench, &[0]);
+    those(&bench, |store| store.awaits_replace).into_iter().for_each(|index| bench.replace(index));
+    bench.wait_until(|bench| bench.trusted() == ALL);
+}
