@@ -6,6 +6,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -231,6 +232,18 @@ class Cluster:
 
     def status(self) -> Parsed:
         return json.loads(self.command("status", "--json").stdout)
+
+    def never_shows(self, flag: str, seconds: float) -> bool:
+        """Whether `status` leaves the flag off. All that were not killed must then answer, since the dead show nothing."""
+        if within(seconds, lambda: self.status()[flag]):
+            return False
+        alive = [one for one in ALL if self.processes[f"replica{one}"].poll() != -signal.SIGKILL]
+
+        def answered() -> Parsed | None:
+            status = self.status()
+            return status if all(status["replicas"][one]["state"] != "unreachable" for one in alive) else None
+
+        return not until(answered, "the replicas to answer")[flag]
 
     def alarms(self) -> set[str]:
         return {alarm for replica in self.writer.status().replicas for alarm in replica.alarms}

@@ -34,7 +34,7 @@ from faults.rig.restores import (
     return_real_disks,
 )
 from faults.rig.verdict import require
-from faults.rig.waiting import until, within
+from faults.rig.waiting import never, until
 
 # Well past the minute for which closes wait anyway.
 WATCH_S = 150
@@ -83,7 +83,7 @@ def test_without_the_real_disks_no_word_frees_a_channel_and_every_close_is_swept
     for replica in ALL:
         cluster.command("attest", str(replica), "--yes")
         cluster.command("replace", str(replica), "--yes")
-    require(not within(2, lambda: is_saved(spare, 4_100_000, is_ours=False)), "old stores save a step")
+    require(never(2, lambda: is_saved(spare, 4_100_000, is_ours=False)), "old stores save a step")
     cluster.command("close", f"{channel.id:016x}", f"{spare.id:016x}", "--timeout", "2")
     require_nothing_revoked(channel)
 
@@ -157,7 +157,7 @@ def test_the_end_of_one_loss_does_not_end_a_second_on_older_images(cluster: Clus
     cluster.kill(*ALL, power_cut=True)
     cluster.start(*ALL)
     return_real_disks(cluster, 0, 1)
-    require(not within(WATCH_S, lambda: cluster.status()["serving"]), "two real disks are taken for enough")
+    require(cluster.never_shows("serving", WATCH_S), "two real disks are taken for enough")
     return_real_disks(cluster, 2, 3, 4)
     if second == "images":
         require_refusal(cluster, overdue, prover)

@@ -11,7 +11,7 @@ from faults.rig.cluster import Cluster
 from faults.rig.restores import await_salvage, back_up_all, restore_all
 from faults.rig.scenes import refusal
 from faults.rig.verdict import require
-from faults.rig.waiting import PATIENCE, within
+from faults.rig.waiting import PATIENCE
 from faults.tests.test_releases import Upgraded
 
 SETBACKS = Path(__file__).parents[1] / "releases/setbacks"
@@ -43,7 +43,7 @@ def test_a_late_proof_of_an_accepted_loss_stops_only_its_channel(cleanup: ExitSt
         cluster.writer.check_secret(lost["channel"], pb.Revocation(secret=bytes.fromhex(lost["secret"])))
         cause = refusal(lambda: cluster.writer.close(lost["channel"]))  # noqa: B023
         require(cause == "CAUSE_CLUSTER_BEHIND", "a channel that has lost updates was closed")
-    require(not within(1, lambda: cluster.status()["behind"]), "a late proof has ended the cluster")
+    require(cluster.never_shows("behind", 1), "a late proof has ended the cluster")
     cluster.writer.close(cluster.scene["spared"])
 
     opened_since = Channel(cluster)

@@ -66,7 +66,7 @@ def require_refusal(cluster: Cluster, channel: Channel) -> None:
     until(has_settled, "the comparison of five")
     for replica in ALL:
         cluster.command("replace", str(replica), "--yes")
-    require(not within(3, lambda: cluster.status()["serving"]), "old stores serve")
+    require(cluster.never_shows("serving", 3), "old stores serve")
     cluster.command("close", f"{channel.id:016x}", "--timeout", "2")
     require(not channel.revoked_and_sent(), "a revoked commitment was sent")
 
@@ -132,7 +132,7 @@ def test_original_disks_on_new_machines_serve_once_they_are_attested(cluster: Cl
     until(lambda: cluster.status()["unwitnessed"] == list(ALL), "the five replicas")
     require("quorumwatch attest" in cluster.command("status").stdout, "`status` does not say what to do")
     require("lose every coin" in cluster.command("attest", "0").stderr, "`attest` does not name its risk")
-    require(not within(2, lambda: cluster.status()["serving"]), "stores with no witness serve")
+    require(cluster.never_shows("serving", 2), "stores with no witness serve")
     cluster.attest(*ALL)
     require_service(cluster, channel)
     # They have witnesses again.
@@ -191,7 +191,7 @@ def test_witnesses_from_before_attest_make_backups_no_more_than_whole_images(
         until(lambda: cluster.status()["awaiting_replace"] == [4], "the request for `replace`")
     else:
         require_refusal(cluster, channel)
-    require(not within(3, lambda: cluster.status()["serving"]), "old stores serve")
+    require(cluster.never_shows("serving", 3), "old stores serve")
     cluster.command("close", f"{channel.id:016x}", "--timeout", "2")
     require(not channel.revoked_and_sent(), "a revoked commitment was sent")
 
@@ -244,7 +244,7 @@ def test_with_trust_after_reboot_three_real_disks_end_a_blackout(cleanup: ExitSt
     restore(cluster, 4)
     cluster.start(2, 3, 4)
     until(lambda: "this replica is" in cluster.log("replica4").split("listening")[-1], "replica 4")
-    require(not within(3, lambda: cluster.status()["serving"]), "a backup serves beside two that lag")
+    require(cluster.never_shows("serving", 3), "a backup serves beside two that lag")
     return_real_disks(cluster, 4)
     until(lambda: cluster.status()["serving"], "three replicas")
     cluster.start_gateway()
