@@ -1,12 +1,12 @@
-# Once, a Core Lightning peer did not close a channel that a cluster on old stores had left to it
+# A Core Lightning peer could miss the one `error` that asked it to close a lost channel
 
-- State: seen
+- State: fixed
 - Harm: stops
 - Found by: a run of the live scenes on a crowded machine
-- Test: none of its own. `test_a_cluster_on_old_stores_publishes_no_revoked_commitment[peer]` in `testing/faults/tests/test_cln_losses.py` failed in one run of five
+- Test: `test_a_cluster_on_old_stores_publishes_no_revoked_commitment[slow peer]` in `testing/faults/tests/test_cln_losses.py`
 
-**How it showed.** The peer's secret proved the cluster to be behind, and the node gave the channel up 2 s later. The peer logged no `error`, and had not closed two minutes on. No revoked commitment went out.
+**How it showed.** In one run of five, the peer's secret proved the cluster to be behind, and the node gave the channel up 2 s later. The peer logged no `error`, and had not closed two minutes on. No revoked commitment went out.
 
-**Cause.** Not known. The connector sends its `error` once. Both ends dial at that moment, so the peer may have dropped that connection for the other.
+**Cause.** The node's old `channel_reestablish` makes the peer's `channeld` warn and exit. The `error` followed within 70 ms, and was lost if it reached that daemon's socket first. Neither end then hangs up, so no later connection brings another. The first guess, that two connections had crossed, was wrong.
 
-**Left to try.** Drop the first connection just after the greeting, and see whether a later one brings the peer an `error`.
+**Fix.** The `error` goes out four times, a second apart. With the peer's socket held open for half a second after its daemon's end, the scene failed before and passes now.

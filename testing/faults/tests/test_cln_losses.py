@@ -187,7 +187,7 @@ def test_an_unguarded_channel_claims_with_a_preimage_from_a_guarded_close(cleanu
     require_collected(cln, held)
 
 
-@pytest.mark.parametrize("witness", ["journal", "peer"])
+@pytest.mark.parametrize("witness", ["journal", "peer", "slow peer"])
 def test_a_cluster_on_old_stores_publishes_no_revoked_commitment(cln: Network, witness: str) -> None:
     _, router, payee = cln.path
     router.kill()
@@ -214,6 +214,8 @@ def test_a_cluster_on_old_stores_publishes_no_revoked_commitment(cln: Network, w
         router.restore()
         router.must("takeover")
         router.start()
+    if witness == "slow peer":
+        payee.let_channeld_linger()
     payee.start()
     with suppress(CommandError):
         payee.rpc("connect", f"{router.id}@{router.address}")

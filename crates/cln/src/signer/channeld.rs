@@ -25,8 +25,10 @@ use crate::{
     socket::{Frame, Sender, Socket},
 };
 
-/// A node that fails a channel hangs up for good, also on an `error` of ours that has not left yet.
-const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+/// Our old `channel_reestablish` ends the peer's daemon, and an `error` that reaches it just then is lost.
+const ERRORS: usize = 4;
+/// Also after the last: a node that fails a channel hangs up for good, even on an `error` that has not left yet.
+const ERROR_EVERY: Duration = Duration::from_secs(1);
 
 struct Relay {
     node: &'static Node,
@@ -223,10 +225,11 @@ impl Relay {
             frames = peer.frames() => return frames,
         }
         if channel.stage() == Stage::Lost {
-            peer.sender
-                .send(peer::error(self.id, "we have lost this channel's state: please close it"))
-                .await;
-            _ = timeout(HANG_UP_AFTER, async { while peer.frames().await.is_some() {} }).await;
+            for _ in 0..ERRORS {
+                let error = peer::error(self.id, "we have lost this channel's state: please close it");
+                peer.sender.send(error).await;
+                _ = timeout(ERROR_EVERY, async { while peer.frames().await.is_some() {} }).await;
+            }
         }
         channeld.send(peer::error(self.id, "quorumwatch has given this channel up")).await;
         None

@@ -72,6 +72,18 @@ class Node:
         lines = self.must("setup", "--dir", self.cluster.bundle(bundle)).splitlines()
         self.lines += [line for line in lines if line.split("=")[0] not in self.settings]
 
+    def let_channeld_linger(self) -> None:
+        """From its next start, a peer's messages go unread for half a second after that daemon has ended."""
+        stock = Path(shutil.which("lightningd") or "").resolve().parents[1] / "libexec/c-lightning"
+        wrapper = self.folder / "channeld"
+        wrapper.write_text(
+            "#!/bin/bash\n"
+            '[ "$1" = --version ] || (tail --pid $$ -s 0.05 -f /dev/null; sleep 0.5) <&- 4<&- &\n'
+            f'exec {stock}/lightning_channeld "$@"\n'
+        )
+        wrapper.chmod(0o755)
+        self.lines.append(f"subdaemon=channeld:{wrapper}")
+
     def launch(self) -> None:
         settings = [f"{name}={value}" for name, value in self.settings.items()]
         (self.folder / "config").write_text(
