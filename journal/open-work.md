@@ -1,6 +1,6 @@
 # Open work
 
-The README lists [every open bug](../README.md#known-issues), worst first, and each bug's file says what was tried. This has what that list cannot show.
+One page lists [every open bug](../docs/known-issues.md), worst first, and each bug's file says what was tried. This has what that list cannot show.
 
 ## Next, worst first
 

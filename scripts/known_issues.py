@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the README's last section from the open bugs and the limits in journal/bugs."""
+"""Writes docs/known-issues.md and the README's last section from the open bugs and the limits in journal/bugs."""
 
 import argparse
 import re
@@ -20,10 +20,13 @@ HARMS = {
 }
 # A limit with one of these harms neither loses money nor breaks a main promise.
 LESSER_HARMS = ("stops", "minor")
+# The README has a line for each open bug with one of these.
+GRAVE_HARMS = ("revoked state", "lost data", "money", "late penalty", "wrong answer")
 STATES = ("open", "seen", "fixed", "limit")
 HEADING = "## Known issues\n"
-INTRODUCTION = """
-Open bugs, worst first. Each has a test that is [expected to fail](docs/testing.md#open-bugs), and its link gives the cause and what was tried.
+INTRODUCTION = """# Known issues
+
+Open bugs, worst first. Each has a test that is [expected to fail](testing.md#open-bugs), and its link gives the cause and what was tried.
 """
 SEEN = "Seen in large or starved runs, with no test yet"
 LIMITS = "Limits that can lose money or break a promise"
@@ -56,32 +59,49 @@ def marked_in_tests() -> set[str]:
     return {name for text in texts for name in MARK.findall(text)}
 
 
-def listed(title: str, bugs: list[Bug]) -> str:
-    lines = "".join(f"- [{bug.title}](journal/bugs/{bug.name}.md).\n" for bug in bugs)
-    return lines and f"\n### {title}\n\n{lines}"
+def lines(bugs: list[Bug], root: str) -> str:
+    return "".join(f"- [{bug.title}]({root}journal/bugs/{bug.name}.md).\n" for bug in bugs)
+
+
+def is_listed_limit(bug: Bug) -> bool:
+    return bug.state == "limit" and bug.harm not in LESSER_HARMS
+
+
+def page(bugs: list[Bug]) -> str:
+    parts = {
+        f"Bugs that can {deed}": [bug for bug in bugs if (bug.state, bug.harm) == ("open", harm)]
+        for harm, deed in HARMS.items()
+    }
+    parts[SEEN] = [bug for bug in bugs if bug.state == "seen"]
+    parts[LIMITS] = list(filter(is_listed_limit, bugs))
+    return INTRODUCTION + "".join(
+        f"\n## {title}\n\n{lines(some, '../')}" for title, some in parts.items() if some
+    )
 
 
 def section(bugs: list[Bug]) -> str:
-    text = HEADING + INTRODUCTION
-    for harm, deed in HARMS.items():
-        text += listed(
-            f"Bugs that can {deed}", [bug for bug in bugs if (bug.state, bug.harm) == ("open", harm)]
-        )
-    text += listed(SEEN, [bug for bug in bugs if bug.state == "seen"])
-    return text + listed(
-        LIMITS, [bug for bug in bugs if bug.state == "limit" and bug.harm not in LESSER_HARMS]
-    )
+    unfixed = [bug for bug in bugs if bug.state in ("open", "seen")]
+    grave = [bug for bug in unfixed if bug.harm in GRAVE_HARMS]
+    worst = "These can lose data or money, or give a wrong answer:\n\n" + lines(grave, "")
+    none = "No open bug is known to lose data or money, or to give a wrong answer.\n"
+    lesser, limits = len(unfixed) - len(grave), sum(map(is_listed_limit, bugs))
+    rest = f"Lesser bugs: {lesser}. Limits that can lose money or break a promise: {limits}."
+    return f"{HEADING}\n{worst if grave else none}\n{rest} [One page](docs/known-issues.md) lists them all.\n"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--check", action="store_true", help="write nothing, and check the tests' marks too")
     readme, bugs = ROOT / "README.md", read_bugs()
-    text = readme.read_text().partition(HEADING)[0] + section(bugs)
+    texts = {
+        readme: readme.read_text().partition(HEADING)[0] + section(bugs),
+        ROOT / "docs/known-issues.md": page(bugs),
+    }
     if not parser.parse_args().check:
-        readme.write_text(text)
-    elif readme.read_text() != text:
-        raise SystemExit(f"{readme} is out of date: run scripts/known_issues.py")
+        for path, text in texts.items():
+            path.write_text(text)
+    elif stale := [str(path) for path, text in texts.items() if path.read_text() != text]:
+        raise SystemExit(f"out of date, so run scripts/known_issues.py: {stale}")
     elif odd := marked_in_tests() ^ {bug.name for bug in bugs if bug.state == "open"}:
         raise SystemExit(f"open with no marked test, or marked and not open: {sorted(odd)}")
 
