@@ -230,8 +230,7 @@ fn allow_many_connections() {
 }
 
 pub fn store_config(config: &ReplicaConfig) -> store::Config {
-    let mut owner = Owner { cluster: [0; 32], replica: config.index };
-    owner.cluster[..16].copy_from_slice(&config.identity.cluster.0);
+    let owner = Owner { cluster: Owner::cluster_of(config.identity.cluster.0), replica: config.index };
     let ReplicaConfig { data, witness, durable_witness, .. } = config.clone();
     let after_reboot = match config.entry().trust_after_reboot {
         Some(true) => AfterReboot::Trust,

@@ -21,6 +21,13 @@ pub struct Owner {
     pub replica: u8,
 }
 
+impl Owner {
+    /// A cluster's id, as a store names it.
+    pub fn cluster_of(id: [u8; 16]) -> [u8; 32] {
+        std::array::from_fn(|place| id.get(place).copied().unwrap_or(0))
+    }
+}
+
 /// Random for each store. It keys the log's checksums, so that no client can plant a frame inside an update.
 pub(crate) type Salt = [u8; 32];
 

@@ -10,6 +10,7 @@ mod chores;
 mod durable_witness;
 mod entry;
 mod error;
+mod export;
 mod flusher;
 mod frame;
 mod health;
@@ -43,6 +44,7 @@ use std::{path::PathBuf, sync::Arc};
 
 pub use durable_witness::UnreachedWitness;
 pub use error::{Error, Result};
+pub use export::Export;
 pub use flusher::{FlushReport, Flusher};
 pub use health::Lag;
 pub use history::HistoryReader;

@@ -257,18 +257,17 @@ pub(crate) fn read(disk: &Arc<dyn Disk>, salt: Salt) -> Result<(Image, HistoryRe
 }
 
 /// The same with no history, which opening may rearrange.
-pub(crate) fn read_records(disk: &dyn Disk, salt: Salt) -> Result<(Image, Option<String>)> {
-    let follow = |start| Trail::follow(disk, &salt, start, |_: &Trail| false);
-    let ((Loaded { mut image, in_doubt, .. }, mut trail), damage) =
-        read_checkpoint_and_log(disk, &*disk.open_table(TableKind::Records)?, follow)?;
-    let mut holdings = Holdings::of(&image);
+pub(crate) fn read_records(disk: &Arc<dyn Disk>, salt: Salt) -> Result<(Image, Values, Option<String>)> {
+    let follow = |start| Trail::follow(&**disk, &salt, start, |_: &Trail| false);
+    let ((Loaded { mut image, in_doubt, values, .. }, mut trail), damage) =
+        read_checkpoint_and_log(&**disk, &*disk.open_table(TableKind::Records)?, follow)?;
+    let (mut holdings, values) = (Holdings::of(&image), Values::open(disk.clone(), values)?);
     for entry in take_entries(&mut trail) {
-        replay(&mut image, &holdings, &in_doubt, entry)?
-            .channel
-            .into_iter()
-            .for_each(|it| holdings.put_channel(it));
+        let write = replay(&mut image, &holdings, &in_doubt, entry)?;
+        write.channel.into_iter().for_each(|it| holdings.put_channel(it));
+        write.value.into_iter().for_each(|it| values.add(it));
     }
-    Ok((image, damage.or(trail.damage)))
+    Ok((image, values, damage.or(trail.damage)))
 }
 
 /// Also says what was damaged in the checkpoint.

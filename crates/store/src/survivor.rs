@@ -31,7 +31,7 @@ impl Survivor {
     /// Leaves the history's files as they are, even if they are damaged or of an early release.
     pub fn read_without_history(data: &Path, cluster: [u8; 32]) -> Result<Self> {
         let (folder, salt) = Self::open(data, cluster)?;
-        let (image, damage) = recovery::read_records(&*folder, salt)?;
+        let (image, _, damage) = recovery::read_records(&folder, salt)?;
         Ok(Self { image, history: None, damage, _folder: folder })
     }
 
@@ -47,19 +47,26 @@ impl Survivor {
     }
 
     fn open(data: &Path, cluster: [u8; 32]) -> Result<(Arc<dyn Disk>, identity::Salt)> {
-        // Opening would make the folder, or make a stranger's private.
-        if !data.join("log").is_dir() && !data.join("identity").is_file() {
-            return Err(io::Error::from(io::ErrorKind::NotFound)).doing("find a store in", data);
-        }
+        require_store(data)?;
         let folder: Arc<dyn Disk> = Arc::new(Folder::open(data)?);
-        folder.hurry(true);
-        let bytes = folder.read_identity()?.unwrap_or_default();
-        let salt = match identity::check(&bytes, Owner { cluster, replica: 0 }) {
-            Err(Error::OtherReplica { found, .. }) => {
-                identity::check(&bytes, Owner { cluster, replica: found })
-            }
-            checked => checked,
-        }?;
-        Ok((folder, salt))
+        salt_of(&*folder, cluster).map(|salt| (folder, salt))
+    }
+}
+
+/// Opening would make the folder, or make a stranger's private.
+pub(crate) fn require_store(data: &Path) -> Result<()> {
+    if !data.join("log").is_dir() && !data.join("identity").is_file() {
+        return Err(io::Error::from(io::ErrorKind::NotFound)).doing("find a store in", data);
+    }
+    Ok(())
+}
+
+/// Fails unless the store is of one of that cluster's replicas.
+pub(crate) fn salt_of(disk: &dyn Disk, cluster: [u8; 32]) -> Result<identity::Salt> {
+    disk.hurry(true);
+    let bytes = disk.read_identity()?.unwrap_or_default();
+    match identity::check(&bytes, Owner { cluster, replica: 0 }) {
+        Err(Error::OtherReplica { found, .. }) => identity::check(&bytes, Owner { cluster, replica: found }),
+        checked => checked,
     }
 }

@@ -9,6 +9,7 @@ mod close;
 mod completions;
 mod decisions;
 mod demo;
+mod export_values;
 mod fee_wallet;
 mod gateway;
 mod init;
@@ -67,6 +68,8 @@ pub enum Command {
     Backup(backup::Args),
     /// Get the money out of a cluster whose stores are lost
     Recover(recover::Args),
+    /// Read a node's values from stopped stores, for a recovery
+    ExportValues(export_values::Args),
     /// Renew certificates, or replace their authority
     Certificates(certificates::Args),
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
@@ -93,7 +96,7 @@ impl Command {
             | Self::Exclude(_)
             | Self::Move(_)
             | Self::Admit(_) => "error",
-            Self::Recover(_) => "warn,lsm_tree::tree=error",
+            Self::Recover(_) | Self::ExportValues(_) => "warn,lsm_tree::tree=error",
             _ => "warn",
         }
     }
@@ -118,6 +121,7 @@ impl Command {
             Self::FeeWallet(args) => fee_wallet::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Recover(args) => recover::run(args),
+            Self::ExportValues(args) => export_values::run(args),
             Self::Certificates(args) => certificates::run(args),
             Self::Chain(args) => block_on(chain::run(args)),
             Self::Demo(args) => demo::run(args),

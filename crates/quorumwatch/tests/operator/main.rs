@@ -4,6 +4,7 @@ mod ageing;
 mod bootstrap;
 mod commands;
 mod decisions;
+mod export_values;
 mod fee_wallet;
 mod floods;
 mod gateway;

@@ -68,8 +68,16 @@ impl Folder {
         super::require_stores_user(path)?;
         create_folder(path)?;
         super::private::make_private(path)?;
+        Self::lock(path, memory.filter(|_| is_read_only(path)).map(|memory| memory.join("tables")))
+    }
+
+    /// As on a read-only file system, whoever owns it. The engine works in `scratch`.
+    pub fn open_to_read(path: &Path, scratch: &Path) -> Result<Self> {
+        Self::lock(path, Some(scratch.to_owned()))
+    }
+
+    fn lock(path: &Path, stand_in: Option<PathBuf>) -> Result<Self> {
         let lock = lock_folder(path)?;
-        let stand_in = memory.filter(|_| is_read_only(path)).map(|memory| memory.join("tables"));
         let root = Arc::new(Root::new(&lock.0, path, stand_in)?);
         Ok(Self {
             lock,
