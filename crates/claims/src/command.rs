@@ -36,6 +36,8 @@ pub enum Command {
     Prune(ChannelName),
     FlagMisfunded(ChannelName),
     FlagSpent(ChannelName),
+    /// The channel has closed at a commitment with this number, which we have signed and the record lacks.
+    WeighCommitment(ChannelName, u64),
     SetCover(Option<WalletMeasure>),
     ReportFinalClose(ChannelName, Unpaid),
     ReportOverdue(ChannelName, Vec<UnclaimedHtlc>),
@@ -78,6 +80,7 @@ impl Command {
             Self::SetClose(id, status) => replica.set_close(id, status),
             Self::ForgetFindings(id) => replica.forget_findings(id),
             Self::FlagSpent(id) => replica.flag_spent(id),
+            Self::WeighCommitment(id, number) => replica.weigh_commitment(id, number),
             Self::SetCover(cover) => replica.set_cover(now, cover),
             Self::SetUnfunded(channels) => replica.set_unfunded(channels),
             Self::Publish(event) => replica.publish(event),

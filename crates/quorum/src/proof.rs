@@ -132,6 +132,15 @@ impl Channel {
         self.proven.saved_count == Proven::FORKED.saved_count
     }
 
+    /// Whether none of its states can have led to our signature on a commitment with this number. One of our own is
+    /// signed only in a freeze.
+    pub fn lacks_commitment(&self, number: u64) -> bool {
+        let signed = |state: &Arc<ChannelState>| {
+            state.counterparty_number().max(state.holder_number().filter(|_| self.seal.is_some()))
+        };
+        !self.pruned && self.states().all(|state| signed(state) < Some(number))
+    }
+
     /// How far the states that it holds have come, saved or not.
     pub fn held(&self) -> Proven {
         furthest(self.states())

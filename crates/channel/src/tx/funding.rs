@@ -32,6 +32,19 @@ pub fn funding_sighash(params: &ChannelParams, tx: &Transaction) -> Message {
         .into()
 }
 
+/// Whether the first input, which must exist, bears our funding key's signature.
+pub fn is_signed_by_holder(params: &ChannelParams, tx: &Transaction) -> bool {
+    let Some(key) = crate::curve::parse_basepoint(&params.holder.keys.funding) else { return false };
+    let sighash = funding_sighash(params, tx);
+    let mut signatures =
+        tx.input[0].witness.iter().filter_map(|item| ecdsa::Signature::from_slice(item).ok());
+    signatures.any(|mut found| {
+        // A miner may have flipped it.
+        found.signature.normalize_s();
+        crate::curve::verify(&sighash, &Signature(found.signature.serialize_compact()), &key)
+    })
+}
+
 /// `None` if a signature is malformed.
 pub fn funding_witness(
     params: &ChannelParams,

@@ -8,6 +8,8 @@ pub(crate) mod keys;
 mod scripts;
 
 pub use commitment::{CommitmentTx, HtlcOutput, commitment_number, obscuring_factor};
-pub use funding::{closing_tx, funding_outpoint, funding_script, funding_sighash, funding_witness};
+pub use funding::{
+    closing_tx, funding_outpoint, funding_script, funding_sighash, funding_witness, is_signed_by_holder,
+};
 pub use keys::{Derivation, Known};
 pub use scripts::{Scripts, anchor_script, htlc_witness, payment_script, to_remote_script};

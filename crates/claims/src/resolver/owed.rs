@@ -46,7 +46,12 @@ impl Engine {
 
     fn refresh_end(&mut self, id: ChannelName) {
         let Some(record) = self.channels.index.get(id).cloned() else { return };
-        let claims = if self.channels.cases.contains_key(&id) {
+        let claims = if let Some(case) = self.channels.cases.get(&id) {
+            if let Some(number) =
+                crate::tracker::identify::lacked_commitment(&record, &case.spend.transaction)
+            {
+                self.command(Command::WeighCommitment(id, number));
+            }
             if !record.is_closing() {
                 self.command(Command::FlagSpent(id));
             }

@@ -148,6 +148,14 @@ pub(crate) fn identify(signer: &Signer, history: &dyn History, close: &Unidentif
     })
 }
 
+/// The number of a commitment that we have signed and the record lacks. Without the signature, a peer who names a
+/// false funding output, or anyone who feeds this replica a block, could stop the node.
+pub(crate) fn lacked_commitment(record: &Channel, transaction: &Transaction) -> Option<u64> {
+    let params = &record.current()?.params;
+    let number = tx::commitment_number(params, transaction)?;
+    (record.lacks_commitment(number) && tx::is_signed_by_holder(params, transaction)).then_some(number)
+}
+
 /// A peer can name any output as its funding. The node finds out before it lets the channel move on.
 pub(crate) fn is_only_promised(state: &ChannelState) -> bool {
     !state.params.holder_is_funder && state.holder_number().max(state.counterparty_number()) <= Some(0)

@@ -375,6 +375,7 @@ fn an_unknown_spend_raises_an_alarm_and_our_balance_is_still_collected() {
     world.mine(2);
     assert!(world.events.contains(&Event::FundingSpent { channel: id, txid, by: Spender::Unknown }));
     assert!(world.has_alarm("matches no known state"));
+    assert!(!world.has_alarm("in doubt"), "without our signature its number proves nothing");
     world.assert_coins_add_up(world.ours(id, &[]));
     world.leap(200);
     assert!(!world.events.contains(&Event::Resolved { channel: id }));

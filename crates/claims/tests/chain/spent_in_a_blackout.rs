@@ -244,3 +244,36 @@ fn images_prune_nothing_before_the_real_disks_can_show_that_the_close_was_a_chea
     world.mine(3);
     assert!(world.is_punished(&cheat));
 }
+
+fn doubts(world: &World, id: ChannelName) -> usize {
+    world.machines.iter().filter(|machine| machine.disk.image.channels[&id].is_in_doubt()).count()
+}
+
+#[test]
+fn a_close_that_the_images_never_signed_puts_each_channel_of_its_node_in_doubt() {
+    let mut world = World::new();
+    let (id, other) = (world.open(), world.open());
+    world.wait(100);
+    let images = backups(&world);
+    world.update(id, 1, 500);
+    // This one has no receipt to show.
+    world.new_writer();
+    world.wait(500);
+    close_in_a_blackout(&mut world, id, 1, images);
+    assert_eq!([id, other].map(|id| doubts(&world, id)), [5, 5]);
+    assert!(world.has_alarm("signed and the cluster lacks"));
+    assert!(world.full_status(0).recovery.behind.is_none(), "no other node is stopped");
+}
+
+#[test]
+fn two_replicas_that_merely_lack_that_commitment_raise_no_doubt() {
+    let mut world = World::new();
+    let id = world.open();
+    world.wait(100);
+    (3..5).for_each(|replica| world.kill(replica));
+    world.update(id, 1, 500);
+    let disks = backups(&world);
+    close_in_a_blackout(&mut world, id, 1, disks);
+    assert_eq!(doubts(&world, id), 0);
+    assert!(is_frozen(&world, id));
+}

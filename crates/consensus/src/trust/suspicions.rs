@@ -4,13 +4,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use channel::{ChannelName, NodeId};
-use quorum::{Answer, Channel, Event, MAX_PROOFS, PROOF_WAIT, Proof, Proven, Refusal, Time, Verdict};
+use quorum::{
+    Answer, Channel, Doubt, Event, Fact, MAX_PROOFS, PROOF_WAIT, Proof, Proven, Refusal, Time, Verdict,
+};
 
 use crate::{
     Replica,
     close::rounds::{Phase, Purpose, Rounds},
     core::Core,
     job::ReplyTo,
+    serve::facts,
     trust::{forks, tripwire},
 };
 
@@ -34,6 +37,8 @@ pub(crate) struct Suspicions {
 
 struct Suspicion {
     proven: Proven,
+    /// The number of a commitment that the chain shows with our signature.
+    signed: Option<u64>,
     stage: Stage,
     holds: Holds,
     /// The last check that asked. A full disk copies no state, so only the look can answer it.
@@ -51,7 +56,7 @@ enum Holds {
 enum Stage {
     Due(Time),
     /// A look says nothing about a proof that came after it began.
-    LookingFor(Proven),
+    LookingFor(Proven, Option<u64>),
 }
 
 impl Suspicions {
@@ -60,7 +65,7 @@ impl Suspicions {
         if self.open.len() < MAX_SUSPICIONS || is_first || self.open.contains_key(&id) {
             let is_discredited = self.discredited_until.get(&id.node).is_some_and(|until| now < *until);
             let holds = if is_discredited { Holds::OwnNode } else { Holds::EveryNode };
-            let new = Suspicion { proven, stage: Stage::Due(now), holds, asker: None };
+            let new = Suspicion { proven, signed: None, stage: Stage::Due(now), holds, asker: None };
             let held = self.open.entry(id).or_insert(new);
             held.proven = held.proven.merged(proven);
         }
@@ -138,28 +143,54 @@ pub(crate) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
     let Core { suspicions: Suspicions { open: all, discredited_until, .. }, image, now, .. } = core;
     let is_answered = |id: &ChannelName, suspicion: &mut Suspicion| {
         matches!(suspicion.stage, Stage::Due(_))
-            && image.channels.get(id).is_some_and(|record| record.reaches(suspicion.proven))
+            && image
+                .channels
+                .get(id)
+                .is_some_and(|record| record.reaches(suspicion.proven) && !lacks(record, suspicion.signed))
     };
     discredited_until.extend(all.extract_if(.., is_answered).map(|(id, _)| (id.node, *now + DISCREDIT)));
     let may_look = core.trusted.anything();
-    let looking = all.values().filter(|suspicion| matches!(suspicion.stage, Stage::LookingFor(_))).count();
+    let looking = all.values().filter(|suspicion| matches!(suspicion.stage, Stage::LookingFor(..))).count();
     let mut due = Vec::from_iter(all.iter_mut().filter_map(|(id, one)| match one.stage {
         Stage::Due(at) if may_look && at <= core.now => Some((at, id, one)),
         _ => None,
     }));
     due.sort_by_key(|(at, _, one)| (one.holds, *at));
     for (_, id, suspicion) in due.into_iter().take(MAX_LOOKS - looking) {
-        suspicion.stage = Stage::LookingFor(suspicion.proven);
+        suspicion.stage = Stage::LookingFor(suspicion.proven, suspicion.signed);
         rounds.queue(*id, Purpose::Suspicion, Phase::Look { trusted_only: true });
     }
 }
 
+/// A doubt that has been raised or lifted has settled it.
+fn lacks(record: &Channel, signed: Option<u64>) -> bool {
+    signed.is_some_and(|number| record.lacks_commitment(number))
+        && !record.facts.iter().any(|fact| matches!(fact, Fact::Doubt(_)))
+}
+
+/// No store trips. A node can get such a signature and have its tail dropped, and must not stop the others with it.
+fn doubt_node(core: &mut Core, node: NodeId) {
+    let open = core.image.channels.values().filter(|record| record.id.node == node && !record.pruned);
+    for id in Vec::from_iter(open.map(|record| record.id)) {
+        facts::keep(core, id, vec![Fact::Doubt(Doubt::Raised)]);
+    }
+}
+
 impl Replica {
+    /// For a commitment on the chain whose signature of ours the watcher has verified. No peer greets on that channel.
+    pub fn weigh_commitment(&mut self, id: ChannelName, number: u64) {
+        let core = &mut self.core;
+        if lacks(&core.record(id), Some(number)) && !tripwire::has_tripped(core) {
+            core.suspicions.raise(id, Proven::default(), core.now);
+            core.suspicions.open.entry(id).and_modify(|suspicion| suspicion.signed = Some(number));
+        }
+    }
+
     /// `view` is that of three trusted replicas, or `None` if they did not answer.
     pub(crate) fn settle_suspicion(&mut self, id: ChannelName, view: Option<Channel>) {
         let core = &mut self.core;
         let Some(suspicion) = core.suspicions.open.get_mut(&id) else { return };
-        let Stage::LookingFor(proven) = suspicion.stage else { return };
+        let Stage::LookingFor(proven, signed) = suspicion.stage else { return };
         suspicion.stage = Stage::Due(core.now + LOOK_AGAIN_AFTER);
         let Some(view) = view else { return };
         let asker = suspicion.asker.take();
@@ -168,8 +199,16 @@ impl Replica {
             suspicion.holds = Holds::OwnNode;
             core.suspicions.discredited_until.insert(id.node, core.now + DISCREDIT);
         }
-        if suspicion.proven == proven {
+        if (suspicion.proven, suspicion.signed) == (proven, signed) {
             core.suspicions.open.remove(&id);
+        }
+        if lacks(&view, signed) {
+            doubt_node(core, id.node);
+            let text = format!(
+                "Channel {id} has closed at a commitment that we have signed and the cluster lacks. The machines may \
+                 have been rolled back, so every channel of its node is in doubt. Stop that node."
+            );
+            self.events.push(Event::Alarm { channel: Some(id), text });
         }
         // A full disk copies no state, and must not hold its votes for ever over a proof that it has kept.
         if is_explained && (!view.reaches(proven) || core.census.unexplained.contains(&id)) {
