@@ -66,6 +66,21 @@ The persister now reports each such monitor as complete at the start.
 Erasing a value before the entry that removes it would leave a log that cannot be read. Pages kept as ballast would each serve one entry, and a store that is already full
 has none. So the writer got a reserve beyond its limit, inside what replicas have always accepted, and the node's own keys stop well before it.
 
+### A commitment that cannot be saved
+
+An adopted channel's monitor asks to sign only its newest commitment. If the disks fill before that is saved, signing it risks the whole balance, and not signing it loses a forward.
+
+| option, judged on paper but for the first and last | verdict |
+| --- | --- |
+| A ballast, which full disks halve | Built (e0c5f572), in 172 lines. Any fixed size has a bound, and [three cases](bugs/ldk-no-ballast-needs-a-restart.md) still needed a restart. |
+| Hold `commitment_signed` until the ballast has room | Disks that are down to their reserve take no ballast either. |
+| Hold it until the message is saved | A successor would have to replay the peer's messages into LDK, over a connection that does not exist. |
+| Give the monitor the old commitment again | The monitor closes by itself at a deadline, and has then chosen already. |
+| **Let the manager take it, and keep the update from the monitor until it is saved** | The monitor never has a commitment that the store lacks, so a close needs no write but its note. |
+
+A plain queue behind the update would keep a preimage from the monitor, which then would not close for its HTLC. So a preimage or a revocation passes, and the two swap ids. A close replaces the waiting update by an empty one.
+If its commit lands after all, a successor has both commitments, and a monitor knows its last two. The handler no longer has to drop commitments on full disks.
+
 ## What the storm found
 
 The gentler examples passed throughout. The storm failed in four ways.

@@ -16,6 +16,6 @@ In the bug's scene the node then signed the new commitment with no restart, its 
 
 That attempt was not kept, since it had no ten runs and no tester.
 
-**Fix.** The ballast was built again (`ldk/src/store/ballast.rs`). It takes only the updates of monitors that have to close, and halves for each further channel. A start puts them into its first entry, whatever that is for, and a writer spends the ballast only once it has saved an entry. Otherwise a dead writer's late entry could give the log other updates under the same ids.
+**Fix.** The ballast was built again. It takes only the updates of monitors that have to close, and halves for each further channel. A start puts them into its first entry, whatever that is for, and a writer spends the ballast only once it has saved an entry. Otherwise a dead writer's late entry could give the log other updates under the same ids.
 
-**Cost.** A node with an open adopted channel keeps 256 KiB more. Where the ballast cannot help, [the restart remains](ldk-no-ballast-needs-a-restart.md).
+**Now.** It [left three cases](ldk-no-ballast-needs-a-restart.md), and has given way to a rule that leaves none. Commit e0c5f572 still has it.

@@ -1,20 +1,19 @@
-# An LDK node that starts on images from the last second before a power cut can make or refund a waiting forward again, if the channel that carried it has closed
+# An LDK node that started on images from the last second before a power cut could make or refund a waiting forward again, if the channel that carried it had closed
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a developer, who played the scenes of restores on whole images
-- Test: `whole_images_repeat_none_over_a_channel_that_has_closed` in `crates/ldk/tests/node/lost_forwards.rs`
+- Test: `whole_images_repeat_none_over_a_channel_that_has_closed` and `nor_do_they_while_the_replicas_have_yet_to_see_that_close` in `crates/ldk/tests/node/lost_forwards.rs`, `a_close_that_the_images_never_signed_puts_each_channel_of_its_node_in_doubt` in `crates/claims/tests/chain/spent_in_a_blackout.rs`
 
 **How it showed.** Both peers connected, nothing was proved, and the node acted on the HTLC a second time.
 
-**Cause.** Node and cluster are equally old. No peer greets on a closed channel, and the secret of a newer one cannot be checked without its id, which is random. The incoming channel has had no new commitment of ours.
+**Cause.** Node and cluster are equally old, and no peer greets on a closed channel.
 
-**Tried.** Release 0.4.0 held such HTLCs back in a recovery, and [no list of them was complete](../ldk-recovery.md).
+**Fix.** The chain shows a commitment with our signature, and a number that the cluster lacks. A replica checks that against three trusted ones, and puts each channel of the node in [doubt](../ldk-images.md#doubts). No LDK node starts on those.
+One that has started during the wait for a proof writes nothing after a close, until the cluster has sealed that channel or the wait is over.
 
-[Marks](../marks.md) now refuse all images but those from [the window](../../docs/promises.md#the-window). Both scenes pass once a mark has landed.
+**Wrong guess.** The first draft tripped the cluster. But a hostile node can get a signature, have its tail dropped, and save another update in its place. The record then forgets the tail, so that node could have stopped every other.
 
-**A channel that is newer than the images is a limit of the window**, which `whole_images_repeat_one_over_a_newer_channel` shows. In one run the machines lose power while the HTLC waits, and lose nothing. In the other they go back to images of that moment, after the node has opened a channel and forwarded the HTLC over it.
-The next peer does not mention that channel, and its funding looks like anyone's. Node and cluster get the same bytes. In the first run the HTLC must be forwarded or refunded before it expires, and in the second either loses it.
+**Cost.** After a blackout with blind replicas, a close holds the node's writes for up to a minute. As after any proof, the node's channels are left to their peers.
 
-**Left to try.** An honest peer could hand back the newer channel's id through BOLT 1's peer storage, which makes its secret a proof. Ids from a counter would be worse than the bug: images would reuse keys whose secrets are out.
-For the closed channel, the chain shows a commitment with a higher number than the cluster has signed. The replicas should weigh that as a proof. The guard's [doubt](../ldk-images.md#doubts) does not fit, since it would outlast the real disks' return and close every channel.
+**Left.** With no such close on the chain it is [a limit of the window](ldk-images-repeat-a-forward-over-a-newer-channel.md).

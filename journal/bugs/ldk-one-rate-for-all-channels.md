@@ -11,3 +11,5 @@ By reading, the reverse holds with no adopted channel. One from 0.5.0 holds all 
 **Cause.** LDK 0.2 asks for one rate, and sets it on every live channel that the node funds.
 
 **Tried.** Only on paper. LDK skips a channel's `update_fee` if that would pass its cap on dust. But a fee counts as dust only over `MaximumFeeEstimate`, which is also one for all channels, and lowering that closes those that peers fund.
+
+**Meanwhile.** Once the estimate is high enough to matter, an `Alarm` names the channels to replace.

@@ -13,4 +13,4 @@
 
 **Fix.** The guard [never resumes an old manager](../ldk-recovery.md). Restored stores let no node start or recover. On a sound cluster a recovery closes every channel, and the cluster settles both ends on chain.
 
-On whole images [the scene still fails](ldk-images-repeat-a-forward.md).
+On whole images from the window [a limit is left](ldk-images-repeat-a-forward-over-a-newer-channel.md).

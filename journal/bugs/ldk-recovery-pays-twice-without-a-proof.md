@@ -13,4 +13,4 @@
 
 **Now.** The guard [never resumes an old manager](../ldk-recovery.md), and no node starts on restored stores. The test is of those rules, which have replaced all or part of this fix.
 
-On whole images [the scene still fails](ldk-images-repeat-a-forward.md).
+On whole images from the window [a limit is left](ldk-images-repeat-a-forward-over-a-newer-channel.md).

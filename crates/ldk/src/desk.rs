@@ -66,6 +66,8 @@ pub(crate) struct Desk {
     pub has_stopped: AtomicBool,
     /// See [`crate::losses::hearing`].
     pub is_hearing: AtomicBool,
+    /// The node started during the cluster's wait for a proof.
+    pub follows_a_blackout: AtomicBool,
     pub proof_turns: Semaphore,
     pub earned: Mutex<Earned>,
     pub unknown_payments: Mutex<UnknownPayments>,
@@ -136,6 +138,7 @@ impl Desk {
 
             has_stopped: AtomicBool::new(false),
             is_hearing: AtomicBool::new(false),
+            follows_a_blackout: AtomicBool::new(false),
             proof_turns: Semaphore::new(proofs::AT_ONCE),
             commits,
             stalls: Stalls::default(),

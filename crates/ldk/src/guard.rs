@@ -138,7 +138,7 @@ impl Guard {
 
     /// For the node's `ChannelManager`, in place of its `ChainMonitor`. Without it the guard signs nothing.
     pub fn watch<M: Deref<Target: AChainMonitor>>(&self, monitors: M) -> GuardedWatch<M> {
-        GuardedWatch { monitors, desk: self.desk.clone() }
+        GuardedWatch { monitors, desk: self.desk.clone(), deferred: <_>::default() }
     }
 
     /// For the node's `ChannelManager`, in place of `estimator`. It holds the commitments of channels that the node

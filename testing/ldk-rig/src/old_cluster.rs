@@ -1,8 +1,12 @@
 //! Every machine is rolled back to a whole image, and none of them can tell.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    path::{self, PathBuf},
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use client::{Decision, Error, Refusal, Status};
 use quorumwatch_ldk::{Guard, Notice, StartError};
 use trace::Op;
@@ -104,6 +108,18 @@ fn start_and_attest(world: &mut World<Guard>) -> Result<bool> {
         exposed >= 3 || lab::is_ready(observer)
     })?;
     Ok(exposed < 3)
+}
+
+/// Stops the replicas, and does what `quorumwatch export-values` does with their stores.
+pub fn export_values(world: &World<Guard>, folder: &path::Path) -> Result<()> {
+    on_all(world, |replica| Op::Kill { replica })?;
+    let identity = world.cluster.node()?.identity;
+    let node = identity.member.node().context("B has no node's bundle")?;
+    let mut export = store::Export::begin(folder, store::Owner::cluster_of(identity.cluster.0), node)?;
+    for replica in 0..5 {
+        export.add(&world.cluster.bundle(wire::Member::Replica(replica)).join("data"))?;
+    }
+    Ok(export.finish().map(drop)?)
 }
 
 /// Of those that answer.

@@ -133,7 +133,7 @@ impl<M: Deref<Target: AChannelManager>, K> ChannelHandler<M, K> {
     }
 
     fn take_commitment(&self, link: (PublicKey, LdkChannelId), take: impl FnOnce()) {
-        if self.unheard.drops_commitment(link, &self.desk) {
+        if self.unheard.drops(link, &self.desk) {
             return;
         }
         self.desk.take_commitment(link, self.manager.get_cm(), take);
@@ -308,7 +308,7 @@ impl<M: Deref<Target: AChannelManager>, K: Deref<Target: NodeSigner>> ChannelMes
 
     fn handle_revoke_and_ack(&self, peer: PublicKey, revocation: &msgs::RevokeAndACK) {
         let link = (peer, revocation.channel_id);
-        if self.unheard.drops_revocation(link, &self.desk) {
+        if self.unheard.drops(link, &self.desk) {
             return;
         }
 

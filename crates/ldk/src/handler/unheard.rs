@@ -1,8 +1,7 @@
-//! Keeps LDK from taking an adopted channel's next commitment while the store is full.
+//! Keeps LDK from going on with a guarded channel whose last step full disks have yet to decide.
 //!
-//! LDK would ask to sign only that one, and none is signed before it is saved. So the channel hears no more on that
-//! connection, as if it had broken. Once there is room the node hangs up, and the peer sends it all again.
-//! The same holds a guarded channel whose last step full disks have yet to decide.
+//! The channel hears no more on that connection, as if it had broken. Once there is room the node hangs up, and the peer
+//! sends it all again.
 
 use std::collections::HashSet;
 
@@ -16,15 +15,8 @@ use crate::{desk::Desk, payments::bursts::Link};
 pub(super) struct Unheard(Mutex<HashSet<Link>>);
 
 impl Unheard {
-    pub fn drops_commitment(&self, link: Link, desk: &Desk) -> bool {
-        let is_adopted = desk.adopted.lock().contains(link.1);
-        if is_adopted && desk.is_store_full() {
-            self.0.lock().insert(link);
-        }
-        self.drops_revocation(link, desk)
-    }
-
-    pub fn drops_revocation(&self, link: Link, desk: &Desk) -> bool {
+    /// For a commitment or a revocation.
+    pub fn drops(&self, link: Link, desk: &Desk) -> bool {
         if is_undecided(link, desk) {
             self.0.lock().insert(link);
         }

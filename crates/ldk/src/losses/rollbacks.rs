@@ -5,9 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::Error;
+use client::{ChannelId, Error};
+use lightning::chain::channelmonitor::MonitorEvent;
 
-use crate::{Notice, StartError, convert::LdkChannelId, desk::Desk};
+use crate::{
+    AChainMonitor, Notice, StartError, convert::LdkChannelId, desk::Desk, payments::watch::MonitorEvents,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// After a blackout, a start waits this long for its peers before it writes.
@@ -37,7 +40,8 @@ impl Desk {
         if !self.tidings.lock().awaits_proof {
             return;
         }
-        self.commits.appender.is_held.send_replace(true);
+        self.follows_a_blackout.store(true, Ordering::Relaxed);
+        self.commits.appender.holds.send_modify(|holds| *holds += 1);
         let (desk, began) = (self.clone(), Instant::now());
         self.cluster.runtime.spawn(async move {
             let is_held = || match desk.has_stopped.load(Ordering::SeqCst) {
@@ -48,8 +52,42 @@ impl Desk {
             while desk.awaits_greeting() && is_held() {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
-            desk.commits.appender.is_held.send_replace(false);
+            desk.commits.appender.holds.send_modify(|holds| *holds -= 1);
         });
+    }
+
+    /// No peer greets on a closed channel, so there the cluster has to judge the commitment on the chain. It is for the
+    /// monitors' events, before the manager has them, which may then forward or refund what waited for that channel.
+    pub fn hold_writes_for_closes(self: &Arc<Self>, events: &[MonitorEvents], monitors: &impl AChainMonitor) {
+        if !self.follows_a_blackout.load(Ordering::Relaxed) {
+            return;
+        }
+        let is_spend = |event: &MonitorEvent| matches!(event, MonitorEvent::CommitmentTxConfirmed(_));
+        for (_, id, ..) in events.iter().filter(|(_, _, events, _)| events.iter().any(is_spend)) {
+            let script = monitors.look_at(*id, |monitor| monitor.get_funding_script());
+            if let Some(channel) = script.and_then(|script| self.funded_by(&script)) {
+                self.commits.appender.holds.send_modify(|holds| *holds += 1);
+                self.cluster.runtime.spawn(self.clone().await_judgement(channel.id, *id));
+            }
+        }
+    }
+
+    /// During its wait for a proof, the cluster seals a closed channel only if its record explains the close.
+    async fn await_judgement(self: Arc<Self>, id: ChannelId, name: LdkChannelId) {
+        // An adopted peer's proof has to be saved.
+        while !self.only_listens() {
+            let awaits_proof = self.tidings.lock().awaits_proof;
+            let record = self.cluster.writer.view(id).await.map(|view| view.record);
+            match record {
+                Ok(record) if record.is_in_doubt() && !self.only_listens() => {
+                    return self.stop_as_behind(name);
+                }
+                Ok(record) if record.is_closing() => break,
+                _ if !awaits_proof => break,
+                _ => tokio::time::sleep(LOOK_EVERY).await,
+            }
+        }
+        self.commits.appender.holds.send_modify(|holds| *holds -= 1);
     }
 
     /// A proof is final, and the replica that has it tells the others, so the node need not stay up.

@@ -27,7 +27,7 @@ use lightning::{
 use parking_lot::Mutex;
 use policy::{FeeRoom, Limits, Node};
 
-use crate::{payments::bursts::Link, signing::ledger::Ledger};
+use crate::{convert::LdkChannelId, payments::bursts::Link, signing::ledger::Ledger};
 
 /// Any channel may pay this, so it is the cap until the guard has seen them all.
 const LEAST_CAP_PER_KW: u32 = ChannelLimits::USUAL.feerate_sat_vb * 250;
@@ -37,6 +37,7 @@ pub(crate) const LDKS_MOST_DUST_LIMIT_SAT: u64 = 546;
 pub struct CappedFees<F> {
     estimator: F,
     cap_per_kw: Arc<AtomicU32>,
+    estimate_per_kw: Arc<AtomicU32>,
 }
 
 impl<F: Deref<Target: FeeEstimator>> FeeEstimator for CappedFees<F> {
@@ -44,6 +45,7 @@ impl<F: Deref<Target: FeeEstimator>> FeeEstimator for CappedFees<F> {
         let estimate = self.estimator.get_est_sat_per_1000_weight(target);
         match target {
             ConfirmationTarget::AnchorChannelFee => {
+                self.estimate_per_kw.store(estimate, Ordering::Relaxed);
                 estimate.min(self.cap_per_kw.load(Ordering::Relaxed).max(LEAST_CAP_PER_KW))
             }
             _ => estimate,
@@ -58,21 +60,52 @@ pub(crate) struct Terms {
     pub limits: Mutex<Limits>,
     is_rate_capped: AtomicBool,
     cap_per_kw: Arc<AtomicU32>,
+    /// The node's, when LDK last asked.
+    estimate_per_kw: Arc<AtomicU32>,
 }
 
 impl Terms {
     pub fn cap<F>(&self, estimator: F) -> CappedFees<F> {
         self.is_rate_capped.store(true, Ordering::Relaxed);
-        CappedFees { estimator, cap_per_kw: self.cap_per_kw.clone() }
+        CappedFees {
+            estimator,
+            cap_per_kw: self.cap_per_kw.clone(),
+            estimate_per_kw: self.estimate_per_kw.clone(),
+        }
     }
 
     /// LDK has one rate for all channels that the node funds, so the tightest guarded one caps it. But nobody sends
     /// an adopted one's commitment in a package, so that has to pay its own way into mempools.
-    pub fn cap_for(&self, funded: &[Arc<ChannelParams>], funds_an_adopted_one: bool) {
+    ///
+    /// Returns which channels to replace, if they give others the wrong rate for the node's estimate.
+    pub fn cap_for(
+        &self,
+        guarded: &[(LdkChannelId, Arc<ChannelParams>)],
+        adopted: &[LdkChannelId],
+    ) -> Option<String> {
+        let opening = self.opening_per_kw();
         let limits = *self.limits.lock();
-        let tightest =
-            funded.iter().map(|params| most_per_kw(params, &limits)).fold(self.opening_per_kw(), u32::min);
-        self.cap_per_kw.store(if funds_an_adopted_one { u32::MAX } else { tightest }, Ordering::Relaxed);
+        let caps = Vec::from_iter(guarded.iter().map(|(id, params)| (*id, most_per_kw(params, &limits))));
+        let tightest = caps.iter().map(|(_, cap)| *cap).fold(opening, u32::min);
+        self.cap_per_kw.store(if adopted.is_empty() { tightest } else { u32::MAX }, Ordering::Relaxed);
+
+        let estimate = self.estimate_per_kw.load(Ordering::Relaxed);
+        let under = |rate| {
+            Vec::from_iter(
+                caps.iter().filter(|(_, cap)| LEAST_CAP_PER_KW.max(*cap) < rate).map(|(id, _)| *id),
+            )
+        };
+        let (harm, culprits) = match adopted {
+            [] => (
+                "hold the fee rate of the node's commitments under its estimate",
+                under(estimate.min(opening)),
+            ),
+            _ if under(estimate).is_empty() => return None,
+            _ => ("are adopted, and take the fee rate of guarded ones past their limit", adopted.to_vec()),
+        };
+        let mut names = Vec::from_iter(culprits.iter().map(ToString::to_string));
+        names.sort();
+        (!names.is_empty()).then(|| format!("these channels {harm}, so replace them: {}", names.join(", ")))
     }
 
     /// What a new channel of any size allows, since LDK takes its rate before the guard hears of it.

@@ -38,6 +38,8 @@ pub(crate) struct Limiting {
 
 #[derive(Default)]
 pub(crate) struct State {
+    /// The one that stands, about channels that give others the wrong fee rate.
+    rate_alarm: Option<String>,
     /// Those that have had all the HTLCs that they may, and have yet to shut down.
     full: HashSet<Link>,
     /// The cap on the dust of each channel that has no limits of its own.
@@ -96,8 +98,9 @@ impl Desk {
         let channels = manager.get_cm().list_channels();
         self.state_expiry_delta(&mut state.least_delta, &channels, manager);
         let (mut full, mut funded) = (HashSet::new(), Vec::new());
-        let funds_an_adopted_one =
-            channels.iter().any(|ldk| ldk.is_outbound && self.adopted.lock().contains(ldk.channel_id));
+        let adopted =
+            channels.iter().filter(|ldk| ldk.is_outbound && self.adopted.lock().contains(ldk.channel_id));
+        let adopted = Vec::from_iter(adopted.map(|ldk| ldk.channel_id));
         state.dust_caps_sat.clear();
         for ldk in &channels {
             let script = ldk.funding_redeem_script.as_ref();
@@ -113,7 +116,9 @@ impl Desk {
                 full.insert(link);
             }
             let params = channel.ledger.lock().params.clone();
-            funded.extend(params.clone().filter(|params| params.holder_is_funder));
+            funded.extend(
+                params.clone().filter(|params| params.holder_is_funder).map(|it| (ldk.channel_id, it)),
+            );
             if let Some(cap_sat) = params.and_then(|params| fees::dust_cap_sat(&params, &limits)) {
                 fees::cap_dust(
                     link,
@@ -124,7 +129,10 @@ impl Desk {
                 state.dust_caps_sat.insert(link, cap_sat);
             }
         }
-        self.limiting.terms.cap_for(&funded, funds_an_adopted_one);
+        let misfit = self.limiting.terms.cap_for(&funded, &adopted);
+        if std::mem::replace(&mut state.rate_alarm, misfit.clone()) != misfit {
+            misfit.into_iter().for_each(|text| self.news.tell(Notice::Alarm { text }));
+        }
         state.new_fees.retain(|link| state.dust_caps_sat.contains_key(link));
         (state.full, state.looked_at) = (full, Some(Instant::now()));
     }

@@ -1,4 +1,5 @@
-//! Stands between the manager and its `ChainMonitor`, for the events that no monitor would give in time.
+//! Stands between the manager and its `ChainMonitor`, for events that no monitor would give in time, and updates that
+//! none may have yet.
 
 use std::{
     ops::Deref,
@@ -18,7 +19,7 @@ use lightning::{
     util::logger::Logger,
 };
 
-use crate::{GuardedSigner, convert::LdkChannelId, desk::Desk};
+use crate::{GuardedSigner, convert::LdkChannelId, desk::Desk, store::Deferred};
 
 pub(crate) type Monitor = ChannelMonitor<GuardedSigner>;
 pub(crate) type MonitorEvents = (OutPoint, LdkChannelId, Vec<MonitorEvent>, PublicKey);
@@ -59,6 +60,7 @@ where
 pub struct GuardedWatch<M> {
     pub(crate) monitors: M,
     pub(crate) desk: Arc<Desk>,
+    pub(crate) deferred: Deferred,
 }
 
 /// LDK wants a pointer to its `Watch`.
@@ -76,12 +78,18 @@ impl<M: Deref<Target: AChainMonitor + Sized>> Watch<GuardedSigner> for GuardedWa
     }
 
     fn update_channel(&self, id: LdkChannelId, update: &ChannelMonitorUpdate) -> ChannelMonitorUpdateStatus {
-        self.monitors.update_channel(id, update)
+        let adopted = self.desk.adopted.lock().monitor_of(id);
+        match adopted {
+            Some(name) => self.deferred.update((id, &name), update, &self.desk.commits, &*self.monitors),
+            None => self.monitors.update_channel(id, update),
+        }
     }
 
     fn release_pending_monitor_events(&self) -> Vec<MonitorEvents> {
         self.desk.has_watch.store(true, Ordering::Relaxed);
+        self.deferred.pass_on_saved(&*self.monitors);
         let mut events = self.monitors.release_pending_monitor_events();
+        self.desk.hold_writes_for_closes(&events, &*self.monitors);
         self.desk.peers_claims.add_events(&mut events, &*self.monitors);
         events
     }

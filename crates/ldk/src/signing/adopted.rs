@@ -39,8 +39,6 @@ use crate::{
 const CLOSING_NAMESPACE: &str = "quorumwatch_closing";
 /// After this LDK gets no signature for now. It asks again at each block, and twice a minute.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
-/// After this the ballast is taken to be of no help.
-const BALLAST_PATIENCE: Duration = Duration::from_secs(10);
 
 type Secp = Secp256k1<All>;
 /// What made the node's earlier channels, which is usually its `KeysManager`.
@@ -67,6 +65,10 @@ impl Adopted {
 
     pub fn keys_of(&self, id: LdkChannelId) -> Option<KeysId> {
         self.ids.get(&id).copied()
+    }
+
+    pub fn monitor_of(&self, id: LdkChannelId) -> Option<String> {
+        self.monitors.get(self.ids.get(&id)?).cloned()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -151,7 +153,6 @@ impl Adoption {
         };
         if *desk.may_sign.borrow() {
             let stand_ins = Vec::from_iter(open.iter().filter_map(stand_in));
-            desk.cluster.runtime.spawn(desk.commits.clone().keep_ballast(!stand_ins.is_empty()));
             desk.cluster.runtime.spawn(desk.commits.clone().lay_tokens(stand_ins));
         }
     }
@@ -197,23 +198,7 @@ impl Adoption {
             monitor.or_else(|| Some(MonitorName::V1Channel(params.funding_outpoint?).to_string()))?;
         let (commitment, mut patience) = (Some(tx.counterparty_sig), Duration::ZERO);
         let signature = channel::Signature(tx.counterparty_sig.serialize_compact());
-        let ballast = &desk.commits.ballast;
-        let has_holder = |is_saved| {
-            ballast.has_holder(&monitor, &signature) || self.store.has_holder(&monitor, &signature, is_saved)
-        };
-        if desk.is_store_full()
-            && !has_holder(true)
-            && ballast.spend_on(&monitor) > BALLAST_PATIENCE
-            && desk.is_store_stuck()
-        {
-            // The saved one is not revoked, but only a monitor that is read again would ask for it.
-            desk.ask_for_a_restart(format!(
-                "channel {} has to close, and the full store cannot take its newest commitment: start the node \
-                 again at once",
-                name.0
-            ));
-            return None;
-        }
+        let has_holder = |is_saved| self.store.has_holder(&monitor, &signature, is_saved);
         let mut closing = self.closing.lock();
         if closing.get(&key).is_none_or(|note| note.commitment != commitment) {
             if !has_holder(false) {

@@ -17,7 +17,7 @@ use crate::{
 
 /// Its keys are the ids of the transactions that are being held. Each has the number of its guarded channels, and
 /// the transaction. One from a store that was moved in may have neither.
-const NAMESPACE: &str = "quorumwatch_held_fundings";
+pub(crate) const NAMESPACE: &str = "quorumwatch_held_fundings";
 
 impl Desk {
     /// The answer of each guarded channel that `tx` funds.

@@ -15,7 +15,7 @@ use crate::{node_store::Store, startup::migration};
 /// The primary namespace of the node's store that holds one small record for each channel.
 pub const NAMESPACE: &str = "quorumwatch";
 /// An empty record for each channel that was pruned. One replica tells of that, and a later start may not meet it.
-const RETIRED_NAMESPACE: &str = "quorumwatch_retired";
+pub(crate) const RETIRED_NAMESPACE: &str = "quorumwatch_retired";
 /// See [`migration::outbox`] for the earlier ones.
 const VERSION: u8 = 4;
 

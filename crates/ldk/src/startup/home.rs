@@ -12,7 +12,7 @@ use wire::{ClusterId, Member};
 
 use crate::{StartError, node_store::Store};
 
-const NAMESPACE: &str = "quorumwatch_home";
+pub(crate) const NAMESPACE: &str = "quorumwatch_home";
 const KEY: &str = "home";
 
 /// A manager's id and address. The id alone would confuse the nodes of tests that run side by side.

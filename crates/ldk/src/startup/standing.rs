@@ -4,7 +4,7 @@ use lightning::{io::ErrorKind, util::persist::KVStoreSync};
 
 use crate::{ClusterStore, StartError, convert::LdkChannelId, node_store::Store, store::Ticket};
 
-const NAMESPACE: &str = "quorumwatch_standing";
+pub(crate) const NAMESPACE: &str = "quorumwatch_standing";
 const KEY: &str = "standing";
 /// A key of its own, so that no commit which is under way can overwrite it.
 const PROOF_KEY: &str = "proven_old";
@@ -16,7 +16,7 @@ pub(crate) enum Standing {
     Unknown,
     /// A recovery has made it, or the peer of each adopted channel has resumed that since the move.
     Current,
-    /// A recovery has begun to take it apart.
+    /// A recovery has begun to take it apart, or it was read from stopped replicas.
     Recovering,
     /// The peer of this adopted channel has shown a secret that the store has not released.
     ProvenOld([u8; 32]),
@@ -67,6 +67,11 @@ impl Standing {
 
     pub fn write(self, store: &Store) {
         store.write(NAMESPACE, KEY, self.encode());
+    }
+
+    /// Its key in [`NAMESPACE`], and its bytes.
+    pub fn record(self) -> (&'static str, Vec<u8>) {
+        (KEY, self.encode())
     }
 
     /// It goes beside the commits, which have stopped.

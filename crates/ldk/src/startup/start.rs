@@ -1,6 +1,6 @@
 //! The ways to get a [`Guard`]. Each finds the node level with the cluster, or fails, or closes every channel.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use channel::ChannelId;
 use client::{ClientConfig, ConnectError, Error};
@@ -14,7 +14,7 @@ use crate::{
     news::News,
     node_store::Store,
     startup::{home, standing::Standing},
-    store::{self, Commits, Move, Staging},
+    store::{self, Commits, Exported, Move, Staging},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -150,5 +150,16 @@ impl Guard {
         let stopped = Move::of(source)?;
         let connection = Connection::open(config)?;
         stopped.carry_out(&*store::load(&connection.cluster, &Arc::new(News::new()))?)
+    }
+
+    /// For a node whose cluster has stopped for good. It copies the folder that `quorumwatch export-values` has made
+    /// into a new cluster, and returns the number of keys. If it is interrupted, call it again.
+    ///
+    /// Only [`open_to_recover`](Self::open_to_recover) starts on that store, so the folder may be of any age. It
+    /// recovers the adopted channels. The guarded ones are for `quorumwatch recover`.
+    pub fn move_in_to_recover(config: &ClientConfig, exported: &Path) -> Result<usize, StartError> {
+        let exported = Exported::read(exported)?;
+        let connection = Connection::open(config)?;
+        exported.move_into(&*store::load(&connection.cluster, &Arc::new(News::new()))?)
     }
 }

@@ -131,8 +131,8 @@ pub(crate) struct Appender {
     /// Held from the check of a write's room until the write counts.
     pub admitting: Mutex<()>,
     erasing: tokio::sync::Mutex<()>,
-    /// While it is true, no page sets out.
-    pub is_held: watch::Sender<bool>,
+    /// While there is any, no page sets out.
+    pub holds: watch::Sender<usize>,
     progress: watch::Receiver<Progress>,
 }
 
@@ -156,7 +156,7 @@ impl Appender {
             room: Room::empty(),
             warned,
         });
-        let (queued, has_uploads, wants_mark, admitting, erasing, is_held) = Default::default();
+        let (queued, has_uploads, wants_mark, admitting, erasing, holds) = Default::default();
         let appender = Arc::new(Self {
             cluster,
             news,
@@ -167,7 +167,7 @@ impl Appender {
             wants_mark,
             admitting,
             erasing,
-            is_held,
+            holds,
             progress,
         });
         let this = appender.clone();

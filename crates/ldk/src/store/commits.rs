@@ -30,7 +30,6 @@ use tokio::{sync::oneshot, time::timeout};
 
 use super::{
     appender::Appender,
-    ballast::{Ballast, UpdateName},
     caches::Caches,
     completions::Completions,
     delta::{Bytes, Chunked},
@@ -63,8 +62,6 @@ pub(crate) struct Staged {
     /// The updates that LDK is waiting for.
     pub updates: Vec<(LdkChannelId, u64)>,
     pub steps: Vec<Prepared>,
-    /// Those of `writes` that the ballast knows of.
-    pub(super) adopted_updates: Vec<UpdateName>,
     /// Something here holds a channel up.
     pub is_urgent: bool,
     /// LDK must not report a payment as claimed before the cluster has its preimage.
@@ -99,7 +96,6 @@ pub(crate) struct Commits {
     /// See [`crate::startup::migration::PROOFS`].
     pub old_proofs: Option<Arc<[u8]>>,
     pub(super) tokens: Tokens,
-    pub ballast: Ballast,
     pub staged: Mutex<Staged>,
     pub completions: Completions,
     pub caches: Arc<Caches>,
@@ -116,12 +112,7 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub fn new(
-        appender: Arc<Appender>,
-        old_proofs: Option<Arc<[u8]>>,
-        tokens: Tokens,
-        ballast: Ballast,
-    ) -> Self {
+    pub fn new(appender: Arc<Appender>, old_proofs: Option<Arc<[u8]>>, tokens: Tokens) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
         let (staged, completions, caches, repeated_claims, encoding, is_in_flight) = Default::default();
@@ -129,7 +120,6 @@ impl Commits {
             appender,
             old_proofs,
             tokens,
-            ballast,
             staged,
             completions,
             caches,
@@ -288,7 +278,6 @@ impl Commits {
             appender.written(ticket).await?;
             appender.saved(to_mark).await?;
             *commits.unsaved_since.lock() = None;
-            commits.ballast.note_saved(&staged.adopted_updates);
             tracing::trace!(target: TIMINGS, commit_us = began.elapsed().as_micros());
             staged.steps.iter().for_each(Prepared::send);
             staged.waiting.into_iter().for_each(|waiting| waiting.send(()).unwrap_or_default());

@@ -94,9 +94,6 @@ pub(crate) struct Log {
     /// What no entry from the next on refers to.
     obsolete: Vec<ValueId>,
     eras: Eras,
-    /// Changes that have been made, for the next entry.
-    unwritten: Vec<Op>,
-
     /// The cluster has confirmed entries that this log lacks, as when a node has run on images of the machines and the
     /// real disks have returned. The next entry gives those up.
     pub is_forked: bool,
@@ -163,7 +160,7 @@ impl Log {
     }
 
     fn ending_with(last: Option<Name>, found: &mut Found, space: Space) -> Result<Self, String> {
-        let (values, entries, obsolete, eras, unwritten) = Default::default();
+        let (values, entries, obsolete, eras) = Default::default();
         let mut log = Self {
             space,
             values,
@@ -174,8 +171,6 @@ impl Log {
             weight: 0,
             obsolete,
             eras,
-            unwritten,
-
             is_forked: false,
         };
         let (mut next, mut base, mut newest_first) = (last, None::<Base>, Vec::new());
@@ -220,17 +215,6 @@ impl Log {
         self.values.values().filter_map(|value| Some(value.blob.as_ref()?.sheets(&value.bytes))).flatten()
     }
 
-    /// The epoch that has written the newest entry.
-    pub fn last_writer(&self) -> Option<u64> {
-        self.newest_entry().map(|name| name.epoch)
-    }
-
-    /// Makes a change that is saved elsewhere. The next entry has it, whatever else that is for.
-    pub fn make_ahead(&mut self, change: Change) {
-        let op = self.make(change);
-        self.unwritten.extend(op);
-    }
-
     fn newest_entry(&self) -> Option<Name> {
         self.entries.back().map(|(blob, _)| blob.name)
     }
@@ -238,8 +222,7 @@ impl Log {
     /// Makes the changes, all in one entry.
     pub fn append(&mut self, changes: Vec<Change>) -> NextEntry {
         let previous = self.newest_entry();
-        let mut ops = mem::take(&mut self.unwritten);
-        ops.extend(changes.into_iter().filter_map(|change| self.make(change)));
+        let mut ops = Vec::from_iter(changes.into_iter().filter_map(|change| self.make(change)));
 
         let eras = self.eras.encode();
         if self.get(keys::ERAS).as_ref() != Some(&eras) {

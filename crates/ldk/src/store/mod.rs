@@ -1,13 +1,14 @@
 //! The node's store, kept in the cluster.
 
 mod appender;
-mod ballast;
 mod caches;
 mod commits;
 mod completions;
 mod confirmed;
+mod deferred;
 mod delta;
 mod eras;
+mod exported;
 mod keys;
 mod log;
 mod monitors;
@@ -48,6 +49,8 @@ use self::{
 pub(crate) use self::{
     appender::Ticket,
     commits::{Commits, Saving},
+    deferred::Deferred,
+    exported::Exported,
     moving::Move,
     tokens::StandIn,
 };
@@ -251,8 +254,7 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
     let tokens = tokens::Tokens::among(&found);
     let mut log = Log::load(found.values.clone(), found.epoch).map_err(StartError::Store)?;
     log.follow_lives(lives);
-    let ballast = ballast::Ballast::among(&found, &mut log).map_err(StartError::Store)?;
     let confirmed = Confirmed::of(found.values.into_iter().map(Sheet::from).chain(log.large_sheets()));
     let appender = Appender::start(cluster.clone(), news.clone(), log, Putting::new(lives, confirmed));
-    Ok(Arc::new(Commits::new(appender, old_proofs, tokens, ballast)))
+    Ok(Arc::new(Commits::new(appender, old_proofs, tokens)))
 }

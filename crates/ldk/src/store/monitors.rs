@@ -77,13 +77,15 @@ impl Prepared {
 }
 
 impl MonitorPersister {
-    fn take_stored(&self, name: MonitorName) -> Stored {
+    /// An update after `last_id` is [deferred](super::deferred), and must outlast the next whole monitor.
+    fn take_stored(&self, name: MonitorName, last_id: u64) -> Stored {
         let known = self.stored.lock().remove(&name);
         known.unwrap_or_else(|| {
             let (log, name) = (self.commits.appender.log(), name.to_string());
             let length = |key: &Key| log.get(key).map_or(0, |bytes| bytes.len());
             let prefix = keys::join(UPDATES, &name, "");
-            let updates: Vec<_> = log.keys_under(&prefix).map(|id| keys::join(UPDATES, &name, id)).collect();
+            let applied = log.keys_under(&prefix).filter(|id| !id.parse().is_ok_and(|id: u64| id > last_id));
+            let updates: Vec<_> = applied.map(|id| keys::join(UPDATES, &name, id)).collect();
             let whole_bytes = length(&keys::join(MONITORS, "", &name));
             Stored { whole_bytes, update_bytes: updates.iter().map(length).sum(), updates }
         })
@@ -96,7 +98,7 @@ impl MonitorPersister {
         update: Option<&ChannelMonitorUpdate>,
         awaited: Option<u64>,
     ) {
-        let (mut stored, text) = (self.take_stored(name), name.to_string());
+        let (mut stored, text) = (self.take_stored(name, monitor.get_latest_update_id()), name.to_string());
         let encoded = update.map(Writeable::encode);
         encoded.iter().for_each(|encoded| self.pass_on_new_preimages(encoded));
         let step = match update.zip(encoded.as_deref()) {
@@ -112,13 +114,8 @@ impl MonitorPersister {
         let whole =
             is_whole_due.then(|| [MONITOR_UPDATING_PERSISTER_PREPEND_SENTINEL, &monitor.encode()].concat());
 
-        let is_adopted = self.desk.adopted.lock().contains(monitor.channel_id());
         let mut staged = self.commits.staged.lock();
         if let Some((update, encoded)) = update.zip(encoded.map(Arc::new)) {
-            if is_adopted {
-                self.commits.ballast.note_staged((text.clone(), update.update_id), encoded.clone());
-                staged.adopted_updates.push((text.clone(), update.update_id));
-            }
             let key = keys::join(UPDATES, &text, &update.update_id.to_string());
             staged.writes.insert(key.clone(), Some(encoded));
             stored.updates.push(key);
@@ -233,7 +230,7 @@ impl Persist<GuardedSigner> for MonitorPersister {
     }
 
     fn archive_persisted_channel(&self, name: MonitorName) {
-        let (stored, name) = (self.take_stored(name), name.to_string());
+        let (stored, name) = (self.take_stored(name, u64::MAX), name.to_string());
         let key = keys::join(MONITORS, "", &name);
         let whole = self.commits.appender.log().get(&key);
         let mut staged = self.commits.staged.lock();

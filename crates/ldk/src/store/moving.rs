@@ -44,30 +44,10 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
 
     /// Replaces the cluster's store with the old one. Returns how many keys that is.
     pub fn carry_out(self, commits: &Commits) -> Result<usize, StartError> {
-        if commits.is_in_use() {
-            return Err(StartError::Moved);
-        }
-        let peak_bytes =
-            |bytes: &Bytes| if bytes.len() > LARGE_BYTES { bytes.len() } else { bytes.len() * 5 / 2 };
-        let needed_bytes = self.contents.values().map(peak_bytes).sum::<usize>() as u64;
-        if !Room::empty().fits(needed_bytes) {
-            let cause =
-                format!("it would take {} MiB in the cluster, which is more than fits", needed_bytes >> 20);
-            return Err(StartError::Store(cause));
-        }
-        let notes = commits.appender.cluster.block_on(notes_if_no_channel)?;
-        let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
-        let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
-        save(vec![mark()])?;
-        self.expect_no_change_within(QUIET)?;
+        replace_store(commits, &self.contents, || self.expect_no_change_within(QUIET), || self.retire())
+    }
 
-        let stale =
-            commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect::<Vec<_>>();
-        save(stale.into_iter().chain([mark()]).collect())?;
-        let copies =
-            self.contents.iter().map(|(key, value)| commits.appender.put(key.clone(), value.clone()));
-        wait(try_join_all(copies))?;
-
+    fn retire(&self) -> Result<(), StartError> {
         self.expect_no_change_within(Duration::ZERO)?;
         let patience = if self.source.can_be_locked() { Duration::ZERO } else { QUIET };
         let retired =
@@ -76,14 +56,48 @@ impl<'a, S: MigratableKVStore + 'static> Move<'a, S> {
             self.source.reinstate()?;
             return Err(cause);
         }
-        save(notes.into_iter().chain([Change::Remove(keys::MOVING.into())]).collect())?;
-        Ok(self.contents.len())
+        Ok(())
     }
 
     fn expect_no_change_within(&self, time: Duration) -> Result<(), StartError> {
         thread::sleep(time);
         if self.source.read()? == self.contents { Ok(()) } else { Err(StartError::StillRunning) }
     }
+}
+
+/// Both checks run while the cluster's store is marked, and a failure leaves it so.
+pub(super) fn replace_store(
+    commits: &Commits,
+    contents: &Contents,
+    before_copy: impl FnOnce() -> Result<(), StartError>,
+    after_copy: impl FnOnce() -> Result<(), StartError>,
+) -> Result<usize, StartError> {
+    if commits.is_in_use() {
+        return Err(StartError::Moved);
+    }
+    let peak_bytes =
+        |bytes: &Bytes| if bytes.len() > LARGE_BYTES { bytes.len() } else { bytes.len() * 5 / 2 };
+    let needed_bytes = contents.values().map(peak_bytes).sum::<usize>() as u64;
+    if !Room::empty().fits(needed_bytes) {
+        let cause =
+            format!("it would take {} MiB in the cluster, which is more than fits", needed_bytes >> 20);
+        return Err(StartError::Store(cause));
+    }
+    let notes = commits.appender.cluster.block_on(notes_if_no_channel)?;
+    let save = |changes| wait(commits.appender.saved(commits.appender.append(changes)));
+    let mark = || Change::Put(keys::MOVING.into(), Bytes::default());
+    save(vec![mark()])?;
+    before_copy()?;
+
+    let stale =
+        commits.appender.log().keys_under("").map(|key| Change::Remove(key.into())).collect::<Vec<_>>();
+    save(stale.into_iter().chain([mark()]).collect())?;
+    let copies = contents.iter().map(|(key, value)| commits.appender.put(key.clone(), value.clone()));
+    wait(try_join_all(copies))?;
+
+    after_copy()?;
+    save(notes.into_iter().chain([Change::Remove(keys::MOVING.into())]).collect())?;
+    Ok(contents.len())
 }
 
 /// `None` unless three trusted replicas answer.

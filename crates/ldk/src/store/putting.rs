@@ -75,7 +75,7 @@ impl Appender {
         sheet: &Sheet,
         put: fn(&Writer, ValueId, Arc<[u8]>) -> Pending<()>,
     ) -> Result<(), Error> {
-        drop(self.is_held.subscribe().wait_for(|is_held| !is_held).await);
+        drop(self.holds.subscribe().wait_for(|holds| *holds == 0).await);
         let note = || self.putting.confirmed.lock().note(sheet.clone());
         // A full disk could not take back what an erasure with no answer has freed.
         if sheet.is_empty() {

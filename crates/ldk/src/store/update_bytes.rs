@@ -17,14 +17,35 @@ const FIRST_STEP: usize = 18;
 /// `LatestHolderCommitmentTXInfo` and `LatestHolderCommitment`, which come first in their updates.
 const HOLDER_STEPS: [u8; 2] = [0, 8];
 const PREIMAGE_STEP: u8 = 2;
+const REVOCATION_STEP: u8 = 3;
+const CLOSE_STEP: u8 = 4;
 /// Of that step's first field.
 const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
+
+/// What an update is for, by its first step.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// Our next commitment.
+    Holder,
+    /// A preimage, or the peer's revocation. Neither depends on our commitment.
+    Secret,
+    Close,
+    Other,
+}
+
+pub(super) fn kind(update: &[u8]) -> Kind {
+    match update.get(FIRST_STEP) {
+        Some(step) if HOLDER_STEPS.contains(step) => Kind::Holder,
+        Some(&(PREIMAGE_STEP | REVOCATION_STEP)) => Kind::Secret,
+        Some(&CLOSE_STEP) => Kind::Close,
+        _ => Kind::Other,
+    }
+}
 
 /// Whether the update gives the monitor the commitment of ours on which the peer made this signature. The kind of
 /// step counts too, since a payer can put any bytes into the update that claims its payment.
 pub(super) fn has_holder(update: &[u8], signature: &Signature) -> bool {
-    update.get(FIRST_STEP).is_some_and(|step| HOLDER_STEPS.contains(step))
-        && memmem::find(update, &signature.0).is_some()
+    kind(update) == Kind::Holder && memmem::find(update, &signature.0).is_some()
 }
 
 /// Every preimage in the update. Whatever else looks like one fits no HTLC.
@@ -44,7 +65,7 @@ pub(crate) fn claimed_preimage(update: &[u8]) -> Option<Preimage> {
 
 /// `ChannelForceClosed`, as a manager makes it for a monitor whose channel it lacks.
 pub(super) fn force_close(channel: LdkChannelId) -> ChannelMonitorUpdate {
-    after_close(channel, 4, &[true.into()])
+    after_close(channel, CLOSE_STEP, &[true.into()])
 }
 
 /// `PaymentPreimage`, for a monitor that has had [`force_close`] before the manager was read.
@@ -54,9 +75,18 @@ pub(crate) fn preimage(channel: LdkChannelId, preimage: Preimage) -> ChannelMoni
 
 /// An update of one step, which has only its field of type 0.
 fn after_close(channel: LdkChannelId, step: u8, field: &[u8]) -> ChannelMonitorUpdate {
-    let (versions, steps, length, no_more_fields) = ([1, 1], 1u64.to_be_bytes(), field.len() as u8, [0]);
-    let step = [step, 2 + length, 0, length];
-    let bytes = [&versions[..], &CLOSED_ID.to_be_bytes(), &steps, &step, field, &no_more_fields].concat();
+    let length = field.len() as u8;
+    with_steps(channel, &[&[&[step, 2 + length, 0, length], field].concat()])
+}
+
+/// It only uses up an id.
+pub(super) fn empty(channel: LdkChannelId) -> ChannelMonitorUpdate {
+    with_steps(channel, &[])
+}
+
+fn with_steps(channel: LdkChannelId, steps: &[&[u8]]) -> ChannelMonitorUpdate {
+    let (versions, count, no_more_fields) = ([1, 1], (steps.len() as u64).to_be_bytes(), [0]);
+    let bytes = [&versions[..], &CLOSED_ID.to_be_bytes(), &count, &steps.concat(), &no_more_fields].concat();
     let mut update = ChannelMonitorUpdate::read(&mut &bytes[..]).expect("this is the pinned LDK's format");
     update.channel_id = Some(channel);
     update

@@ -1,12 +1,6 @@
 //! All five replicas are up, and their disks take no update and no value.
 
-use std::{
-    fs, mem,
-    ops::Range,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fs, mem, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::Transaction;
@@ -22,6 +16,7 @@ use ldk_rig::{
     world::PATIENCE,
 };
 use lightning::{
+    chain::channelmonitor::Balance::MaybePreimageClaimableHTLC,
     ln::channel_state::{
         ChannelShutdownState::NotShuttingDown, InboundHTLCStateDetails::AwaitingRemoteRevokeToRemoveFulfill,
     },
@@ -157,21 +152,21 @@ pub fn that_payment_arrives_once_there_is_room(cluster: &Arc<Cluster>) -> Result
     world.keep_c_connected_until("the payment", |world| world.books.sent.contains(&payment.hash))
 }
 
-/// B reads a payment on each channel just before the disks fill, and then has to close C's.
+/// B reads a payment on each channel just before the disks fill, and then has to close C's. If `are_saved`, the store
+/// still takes both commitments.
 fn take_commitments_as_the_disks_fill(
     cluster: &Arc<Cluster>,
+    are_saved: bool,
 ) -> Result<(Guarded, Path, Payment, Vec<PathBuf>)> {
     let (mut world, path) = adopt_on_small_disks(cluster)?;
     world.pay_c(&path.bc, OVER_THE_RESERVE_SAT)?;
-    world.run_until("the ballast", |_| {
-        (0..5).all(|replica| {
-            cluster.observer().status_of(replica).wait().is_ok_and(|it| it.value_bytes > 256 << 10)
-        })
-    })?;
     world.pay_from_c(&path.bc, 5_000)?;
     let from_a = payments::send_to_b(&world, &path.ab, 5_000)?;
     world.turn_of_a_and_c()?;
     world.b.as_mut().context("B is off")?.read_mail()?;
+    if are_saved {
+        world.commit_b()?;
+    }
     let fillers = fill(&mut world)?;
     world.books.expects_closes = true;
     world.c.hang_up();
@@ -180,24 +175,23 @@ fn take_commitments_as_the_disks_fill(
     Ok((world, path, from_a, fillers))
 }
 
-fn signed_close(world: &mut Guarded, hop: &Hop) -> Result<Transaction> {
+fn signed_close(world: &mut Guarded, hop: &Hop, has_payment: bool) -> Result<Transaction> {
     let commitment = signed_close_within(world, hop, PATIENCE)?.context("B withholds its commitment")?;
-    ensure!(commitment.output.iter().any(|it| it.value.to_sat() == 5_000), "it lacks the last payment");
+    let found = commitment.output.iter().any(|it| it.value.to_sat() == 5_000);
+    ensure!(found == has_payment, "whether it has the last payment: {found}");
     ensure!(!is_told_to_stop(world), "B has to start again");
     Ok(commitment)
 }
 
 /// Its successor signs the same on full disks, and a third sweeps it. A's channel goes on meanwhile.
-pub fn a_commitment_that_came_as_the_disks_filled_is_signed_and_swept(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path, from_a, fillers) = take_commitments_as_the_disks_fill(cluster)?;
-    let commitment = signed_close(&mut world, &path.bc)?;
+fn sign_and_sweep(cluster: &Arc<Cluster>, is_saved: bool) -> Result<()> {
+    let (mut world, path, from_a, fillers) = take_commitments_as_the_disks_fill(cluster, is_saved)?;
+    let commitment = signed_close(&mut world, &path.bc, is_saved)?;
     world.crash_b();
     restart(&mut world)?;
     world.start_b(Image::new())?;
-    ensure!(
-        signed_close(&mut world, &path.bc)?.compute_txid() == commitment.compute_txid(),
-        "it has signed another"
-    );
+    let again = signed_close(&mut world, &path.bc, is_saved)?;
+    ensure!(again.compute_txid() == commitment.compute_txid(), "it has signed another");
     kill_on_full_disks(&mut world, &fillers)?;
     chain::broadcast(cluster.chain(), &commitment)?;
     world.mine(1)?;
@@ -205,8 +199,11 @@ pub fn a_commitment_that_came_as_the_disks_filled_is_signed_and_swept(cluster: &
     mem::swap(&mut world.a, &mut world.c);
     world.keep_c_connected_until("A's payment", |world| world.books.sent.contains(&from_a.hash))?;
     world.save_b()?;
-    // This one has only the log to go by.
     world.replace_b()?;
+    expect_the_balance(&mut world)
+}
+
+fn expect_the_balance(world: &mut Guarded) -> Result<()> {
     world.mine(200)?;
     world.run_until("B's balance", |world| {
         world.books.outputs_of_b.iter().any(|(_, output)| {
@@ -215,25 +212,33 @@ pub fn a_commitment_that_came_as_the_disks_filled_is_signed_and_swept(cluster: &
     })
 }
 
-pub fn so_is_a_second_channels(cluster: &Arc<Cluster>) -> Result<()> {
-    let (mut world, path, _, fillers) = take_commitments_as_the_disks_fill(cluster)?;
-    let first = signed_close(&mut world, &path.bc)?;
-    closes::force_close(world.b(), &path.ab)?;
-    let second = signed_close(&mut world, &path.ab)?;
-    kill_on_full_disks(&mut world, &fillers)?;
-    world.start_b(Image::new())?;
-    for (hop, commitment) in [(path.bc, first), (path.ab, second)] {
-        ensure!(
-            signed_close(&mut world, &hop)?.compute_txid() == commitment.compute_txid(),
-            "it has signed another"
-        );
-    }
-    Ok(())
+pub fn a_commitment_that_came_as_the_disks_filled_is_signed_and_swept(cluster: &Arc<Cluster>) -> Result<()> {
+    sign_and_sweep(cluster, true)
 }
 
-/// B has saved nothing since its start, so it cannot use the ballast. The commitment goes past the handler, as if B had
-/// yet to hear of the disks.
-pub fn without_the_ballast_such_a_commitment_has_the_node_start_again(cluster: &Arc<Cluster>) -> Result<()> {
+pub fn the_one_before_is_if_the_disks_did_not_take_it(cluster: &Arc<Cluster>) -> Result<()> {
+    sign_and_sweep(cluster, false)
+}
+
+/// Both commitments' commit is on its way when B signs those before, and lands once there is room.
+pub fn so_is_a_second_channels(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, _, fillers) = take_commitments_as_the_disks_fill(cluster, false)?;
+    let first = signed_close(&mut world, &path.bc, false)?;
+    closes::force_close(world.b(), &path.ab)?;
+    signed_close(&mut world, &path.ab, false)?;
+    fillers.iter().try_for_each(fs::remove_file)?;
+    world.await_writes_of_b()?;
+    world.crash_b();
+    chain::broadcast(cluster.chain(), &first)?;
+    world.mine(1)?;
+    world.b_identity.syncs_first = true;
+    world.start_b(Image::new())?;
+    ensure!(world.b().manager.list_channels().is_empty(), "a successor could revoke a commitment");
+    expect_the_balance(&mut world)
+}
+
+/// The commitment goes past the handler.
+pub fn a_node_that_has_saved_nothing_since_its_start_closes_too(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path) = adopt_on_small_disks(cluster)?;
     world.pay_c(&path.bc, OVER_THE_RESERVE_SAT)?;
     fill(&mut world)?;
@@ -248,18 +253,53 @@ pub fn without_the_ballast_such_a_commitment_has_the_node_start_again(cluster: &
     drop(b);
     world.books.expects_closes = true;
     closes::force_close(world.b(), &path.bc)?;
-    let started = Instant::now();
-    while !is_told_to_stop(&world)
-        && !signs_the_close_within(&mut world, &path.bc, Duration::from_millis(500))?
-    {
-        ensure!(started.elapsed() < PATIENCE, "B neither closes nor is told to start again");
-    }
-    let outcome = if is_told_to_stop(&world) { "a restart" } else { "a close" };
-    open_bug::expect_failure!("ldk-no-ballast-needs-a-restart", outcome, right: "a close", today: "a restart");
-    world.replace_b()?;
-    closes::force_close(world.b(), &path.bc)?;
-    ensure!(signs_the_close_within(&mut world, &path.bc, PATIENCE)?, "B withholds its commitment");
+    signed_close(&mut world, &path.bc, false).map(drop)
+}
+
+/// A's next commitment waits for room when C claims a forward of A's.
+fn claim_behind_a_deferred_commitment(
+    cluster: &Arc<Cluster>,
+) -> Result<(Guarded, Path, [Payment; 2], Vec<PathBuf>)> {
+    let (mut world, path) = adopt_on_small_disks(cluster)?;
+    let hops = [(world.b().id(), &path.ab, 1_000), (world.c.id(), &path.bc, 700_000_000)];
+    let forward = payments::send_expiring(&world.a, &hops, &world.c, 700_000, 500)?;
+    closes::hold(&mut world, &forward)?;
+    world.save_b()?;
+    let fillers = fill(&mut world)?;
+    let next = payments::send_to_b(&world, &path.ab, 5_000)?;
+    world.turn()?;
+    world.turn()?;
+    ensure!(world.b().channel(path.ab.id)?.pending_inbound_htlcs.len() == 2, "B has not read A's payment");
+    world.c.claim(forward.preimage);
+    world.run_until("the preimage to reach A's monitor", |world| {
+        let balances = world.b().monitors.get_monitor(path.ab.id).map(|it| it.get_claimable_balances());
+        balances.is_ok_and(|all| !all.iter().any(|it| matches!(it, MaybePreimageClaimableHTLC { .. })))
+    })?;
+    Ok((world, path, [forward, next], fillers))
+}
+
+pub fn a_monitor_closes_for_a_preimage_that_came_after_such_a_commitment(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let (mut world, path, ..) = claim_behind_a_deferred_commitment(cluster)?;
+    let expiries = world.b().channel(path.ab.id)?.pending_inbound_htlcs.into_iter().map(|it| it.cltv_expiry);
+    let expiry = expiries.max().context("A has no HTLC")?;
+    world.books.expects_closes = true;
+    world.mine(expiry - CLAIM_BUFFER - cluster.chain().tip()?.height)?;
+    let commitment = signed_close(&mut world, &path.ab, false)?;
+    ensure!(commitment.output.iter().any(|it| it.value.to_sat() == 700_001), "it lacks the forward");
     Ok(())
+}
+
+/// The two updates have changed places in the store, and a successor replays them so.
+pub fn both_payments_end_once_there_is_room(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, _, payments, fillers) = claim_behind_a_deferred_commitment(cluster)?;
+    fillers.iter().try_for_each(fs::remove_file)?;
+    world.await_writes_of_b()?;
+    world.commit_b()?;
+    world.replace_b()?;
+    world.connect_b()?;
+    world.run_until("both payments", |world| payments.iter().all(|it| world.books.sent.contains(&it.hash)))
 }
 
 pub fn a_cooperative_close_that_waits_for_room_can_be_forced(cluster: &Arc<Cluster>) -> Result<()> {

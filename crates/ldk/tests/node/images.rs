@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use lab::Cluster;
 use ldk_rig::{
-    by_hand, closes,
+    by_hand, chain, closes,
     disk::{Disk, Image},
     local_cluster,
     node::{Identity, Node},
@@ -16,11 +16,16 @@ use ldk_rig::{
 };
 use lightning::{
     ln::msgs::BaseMessageHandler,
+    sign::SpendableOutputDescriptor::StaticPaymentOutput,
     util::persist::{KVStoreSync, migrate_kv_store_data},
 };
 use quorumwatch_ldk::{Guard, Notice, StartError};
+use trace::Op;
 
-use crate::{adopted_backups::adopt, proofs::roll_back};
+use crate::{
+    adopted_backups::{adopt, signs_the_close_within},
+    proofs::roll_back,
+};
 
 /// B restarts after the payments that the images lack, and saves no step before the machines go back under it.
 fn roll_back_under_an_idle_node(cluster: &Arc<Cluster>, has_peers: bool) -> Result<()> {
@@ -152,17 +157,57 @@ pub fn a_copy_of_a_current_store_is_a_backup(cluster: &Arc<Cluster>) -> Result<(
     )
 }
 
-/// C's proof stops the images, and their votes shut the real disks out.
+/// C's proof stops the images, whose stores lack A's last payment. A new cluster takes B's values from those.
 pub fn an_adopted_channel_is_recovered_after_a_proof_has_stopped_the_images(
     cluster: &Arc<Cluster>,
 ) -> Result<()> {
-    let mut world = hear_an_adopted_proof(cluster, true)?.0;
+    let (mut world, guarded, _) = hear_an_adopted_proof(cluster, true)?;
     world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
     world.run_until("the proof", old_cluster::is_proven_behind)?;
     world.crash_b();
-    let is_recovered = world.recover_b(Image::new()).is_ok()
-        || old_cluster::bring_real_disks_back(&mut world)? && world.recover_b(Image::new()).is_ok();
-    let outcome = if is_recovered { "recovered" } else { "out of reach" };
-    open_bug::expect_failure!("ldk-stopped-cluster-keeps-the-monitors", outcome, right: "recovered", today: "out of reach");
-    Ok(())
+    ensure!(world.recover_b(Image::new()).is_err(), "the images still serve");
+    let adopted = world.c.manager.list_channels().into_iter().find(|it| it.channel_id != guarded.id);
+    let hops = [&adopted.context("C has no adopted channel")?, &world.a.manager.list_channels()[0]];
+    let [bc, ab] = hops.map(Hop::of);
+    let (bc, ab) = (bc?, ab?);
+    local_cluster::run(
+        |options| options.channels = 0,
+        |new, scratch| {
+            let exported = scratch.join("exported");
+            old_cluster::export_values(&world, &exported)?;
+            // They go on salvaging.
+            world.on(0..5, |replica| Op::Start { replica })?;
+            Guard::move_in_to_recover(&new.node()?, &exported)?;
+            // The nodes stay on the first cluster's chain.
+            let start = |world: &Guarded, recovers| {
+                Node::start_on(Identity { recovers, ..world.b_identity }, Image::new(), new, cluster)
+            };
+            let error = start(&world, false).err().and_then(|error| error.downcast().ok());
+            ensure!(matches!(error, Some(StartError::RecoveryUnfinished)), "a start ended with {error:?}");
+            world.b = Some(start(&world, true)?);
+            ensure!(world.b().manager.list_channels().is_empty(), "the recovery has resumed an old manager");
+            let is_signed = signs_the_close_within(&mut world, &ab, Duration::from_secs(2))?;
+            ensure!(!is_signed, "B has signed a revoked commitment");
+            world.b.as_mut().context("B is off")?.connect(&mut world.c)?;
+            world.run_until("C to close", |world| world.c.manager.list_channels().is_empty())?;
+            world.c.monitors.rebroadcast_pending_claims();
+            let bumped = world.c.handle()?.into_iter().filter_map(scene::commitment_of);
+            let mut closes = Vec::from_iter(bumped.chain(world.c.send()?));
+            closes.retain(|tx| tx.input[0].previous_output == bc.funding);
+            if !world.is_spent(&bc)? {
+                closes.first().map(|tx| chain::broadcast(cluster.chain(), tx)).transpose()?;
+            }
+            closes::mine_until(&mut world, "B's balance", |world| {
+                Ok(world.books.outputs_of_b.iter().any(|(id, output)| {
+                    let least_sat = CHANNEL_SAT - closes::FEES_SAT;
+                    *id == bc.id
+                        && matches!(output, StaticPaymentOutput(ours) if ours.output.value.to_sat() > least_sat)
+                }))
+            })?;
+            world.crash_b();
+            let error = Guard::move_in_to_recover(&new.node()?, &exported).err();
+            ensure!(matches!(error, Some(StartError::Moved)), "a second move ended with {error:?}");
+            Ok(())
+        },
+    )
 }

@@ -5,6 +5,7 @@
 use std::{fs, mem, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use client::Trust;
 use lab::Cluster;
 use ldk_rig::{
     closes,
@@ -16,10 +17,11 @@ use ldk_rig::{
     world::CHANNEL_SAT,
 };
 use lightning::sign::KeysManager;
+use quorumwatch_ldk::StartError;
 use trace::Op;
 use wire::Member;
 
-use crate::{recoveries::expect_swept, refunds};
+use crate::{images::is_told_to_stop, recoveries::expect_swept, refunds};
 
 const SAT: u64 = 1_000_000;
 
@@ -240,12 +242,17 @@ impl Lost {
         Ok(self)
     }
 
-    /// All five machines go back to whole images, and B starts on them from its backup.
-    fn start_on_images(mut self) -> Result<Self> {
+    /// All five machines go back to whole images.
+    fn swap_in_images(&mut self) -> Result<()> {
         let at = |name| self.world.cluster.bundle(Member::Node).with_file_name(name);
         fs::remove_dir_all(at("snapshots"))?;
         fs::rename(at("whole"), at("snapshots"))?;
-        old_cluster::swap_in_images(&mut self.world)?;
+        old_cluster::swap_in_images(&mut self.world)
+    }
+
+    /// B starts on them from its backup.
+    fn start_on_images(mut self) -> Result<Self> {
+        self.swap_in_images()?;
         old_cluster::await_readiness(&mut self.world)?;
         if !self.world.try_start_b(self.backup.clone())? {
             ensure!(self.world.start_b(self.newest.clone()).is_err(), "B's newest store has proved nothing");
@@ -285,6 +292,29 @@ impl Lost {
             offers(world) > 0 || world.has_ended(&self.payment) || world.has_alarm("is proven to be behind")
         })?;
         Ok(!world.has_alarm("is proven to be behind"))
+    }
+
+    /// B stops for good, and the cluster closes none of its channels.
+    fn keeps_the_forward(mut self) -> Result<()> {
+        let world = &mut self.world;
+        if world.b.is_some() {
+            if !world.a.is_connected() {
+                world.connect_b()?;
+            }
+            world.run_until("B to stop", |world| {
+                world.b().manager.process_pending_htlc_forwards();
+                is_told_to_stop(world)
+            })?;
+            world.forward_for(Duration::from_secs(1))?;
+            world.crash_b();
+        }
+        ensure!(!world.has_ended(&self.payment), "B has refunded A");
+        let channels = world.c.manager.list_channels();
+        ensure!(channels.iter().all(|it| it.pending_inbound_htlcs.is_empty()), "B has paid C again");
+        ensure!(!world.try_start_b(Image::new())?, "B starts again");
+        let error = world.recover_b(Image::new()).err().and_then(|error| error.downcast().ok());
+        ensure!(matches!(error, Some(StartError::ClusterInDoubt(_))), "the recovery ended with {error:?}");
+        Ok(())
     }
 
     fn claim(mut self) -> Result<()> {
@@ -364,9 +394,50 @@ pub fn whole_images_repeat_one_over_a_newer_channel(cluster: &Arc<Cluster>) -> R
     Ok(())
 }
 
+/// Either B's start or B itself meets the doubt, whichever is first.
 pub fn whole_images_repeat_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
-    let is_lost = over_a_channel_that_has_closed(cluster, false)?.start_on_images()?.loses_the_forward()?;
-    let outcome = if is_lost { "lost" } else { "kept" };
-    open_bug::expect_failure!("ldk-images-repeat-a-forward", outcome, right: "kept", today: "lost");
+    over_a_channel_that_has_closed(cluster, false)?.start_on_images()?.keeps_the_forward()
+}
+
+/// B has read the close long before any replica, and its peers have greeted it.
+pub fn nor_do_they_while_the_replicas_have_yet_to_see_that_close(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut lost = over_a_channel_that_has_closed(cluster, false)?;
+    lost.world.on(0..5, |replica| Op::ChainOff { replica })?;
+    lost.swap_in_images()?;
+    lost.world.run_until("trust", |world| {
+        old_cluster::statuses(world).iter().filter(|status| status.trust == Trust::Trusted).count() == 5
+    })?;
+    lost.world.start_b(Image::new())?;
+    lost.world.connect_b()?;
+    lost.world.forward_for(Duration::from_secs(8))?;
+    ensure!(!is_told_to_stop(&lost.world), "the scene is not set");
+    lost.world.on(0..5, |replica| Op::ChainOn { replica })?;
+    lost.keeps_the_forward()
+}
+
+/// The machines lose nothing, and C closes while they are down.
+pub fn a_close_in_a_plain_blackout_holds_no_forward(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let first = world.open_path()?;
+    let path = Path { ab: first.ab, bc: open_another_channel(&mut world, &first.bc, CHANNEL_SAT + 700_000)? };
+    let payment = world.leave_a_forward_waiting(&path, SAT)?;
+    world.books.expects_closes = true;
+    world.crash_b();
+    world.on(0..5, |replica| Op::PowerOff { replica })?;
+    scene::publish_the_close_of_c(&mut world, &first.bc)?;
+    cluster.chain().mine(refunds::BURIED_BLOCKS)?;
+    world.on(0..5, |replica| Op::Start { replica })?;
+    old_cluster::await_readiness(&mut world)?;
+    world.mine(1)?;
+    world.start_b(Image::new())?;
+    world.connect_b()?;
+    world.run_until("the forward", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.has_ended(&payment)
+    })?;
+    ensure!(
+        !is_told_to_stop(&world) && !world.record(&path.ab)?.is_in_doubt(),
+        "the close is taken for a proof"
+    );
     Ok(())
 }

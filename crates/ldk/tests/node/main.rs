@@ -269,7 +269,7 @@ fn main() -> Result<()> {
         example::forwards_is_replaced_and_closes,
         full_disks::a_commitment_that_came_as_the_disks_filled_is_signed_and_swept,
         full_disks::so_is_a_second_channels,
-        full_disks::without_the_ballast_such_a_commitment_has_the_node_start_again,
+        full_disks::a_node_that_has_saved_nothing_since_its_start_closes_too,
         claims::one_that_the_cluster_could_not_collect_is_failed,
         declines::a_channel_full_of_declined_htlcs_goes_on,
         declines::a_node_that_holds_htlcs_takes_no_peer,
@@ -291,6 +291,11 @@ fn main() -> Result<()> {
         proofs::nor_does_one_without_the_watch,
         splices::the_nodes_own_is_aborted,
         splices::a_peers_is_aborted_whatever_the_nodes_setting,
+        full_disks::the_one_before_is_if_the_disks_did_not_take_it,
+        full_disks::a_monitor_closes_for_a_preimage_that_came_after_such_a_commitment,
+        full_disks::both_payments_end_once_there_is_room,
+        lost_forwards::nor_do_they_while_the_replicas_have_yet_to_see_that_close,
+        lost_forwards::a_close_in_a_plain_blackout_holds_no_forward,
     ];
     // Each other scene of images is the same as one of these until the machines go back.
     trials.extend(twins![

@@ -25,6 +25,7 @@ pub fn an_adopted_channels_commitment_pays_its_way(cluster: &Arc<Cluster>) -> Re
     [adopted.bc, guarded].iter().try_for_each(|hop| world.pay_c(hop, 50_000))?;
     let rate = world.c.channel(adopted.bc.id)?.feerate_sat_per_1000_weight;
     ensure!(rate == Some(SPIKE), "it pays {rate:?}");
+    ensure!(!world.has_alarm("replace them"), "B is told to replace a channel that does no harm");
     Ok(())
 }
 
@@ -35,6 +36,7 @@ pub fn a_guarded_channel_follows_its_peers_floor(cluster: &Arc<Cluster>) -> Resu
     world.pay_c(&bc, 50_000)?;
     let rate = world.c.channel(bc.id)?.feerate_sat_per_1000_weight;
     ensure!(rate == Some(SPIKE), "it pays {rate:?}");
+    ensure!(!world.has_alarm("replace them"), "B is told to replace a channel that does no harm");
     Ok(())
 }
 
@@ -45,6 +47,7 @@ pub fn a_guarded_channel_beside_an_adopted_one_keeps_within_its_limit(cluster: &
     let guarded = open_a_guarded_channel(&mut world, &adopted)?;
     raise_fees(&mut world, HIGHER)?;
     world.pay_c(&guarded, 50_000)?;
+    world.run_until("an alarm", |world| world.has_alarm(&format!("replace them: {}", adopted.bc.id)))?;
     let rate = world.c.channel(guarded.id)?.feerate_sat_per_1000_weight;
     open_bug::expect_failure!("ldk-one-rate-for-all-channels", rate, right: Some(..26_000), today: Some(HIGHER));
     Ok(())
