@@ -1,14 +1,10 @@
-# A few storms in 20,000 break a rule of the simulator, and some are not explained yet
+# A rare siege breaks a rule of the simulator, and is not explained yet
 
 - State: seen
 - Harm: wrong answer
-- Found by: the simulator, at commit ceb2dbf7
-- Test: none yet. Run `quorumwatch-sim --replay SEED` at that commit, or at f43736e8
+- Found by: the simulator, in 1 of 4,000 sieges
+- Test: none yet. Run `quorumwatch-sim --sieges --replay 103309` at commit 5ea9c13f
 
-Each may be the product's fault or the judge's. Six other seeds are traced: one to [a wrong answer](removed-nodes-step-is-called-refused.md), and five to [the judge](judge-miscounts-bad-disks.md).
+It breaks the rule that waiting would have kept no more. A cheat's penalties paid 1,187,986 sat where the judge allows 1,125,425, and 803,284 of that for one HTLC of 5,000,000 sat. It may be the product's fault or the judge's.
 
-| seed | rule | what the trace shows |
-| --- | --- | --- |
-| 9761 | claims in time | A sweep. Not read. |
-| 11569 | penalties in time | After two empty blocks the three penalties of one cheat jump to about 1,000 sat/vB. The one on an HTLC of 5,000,000 sat stops at 961, and misses the third block that takes the others. Why it stops was not traced. |
-| 12771 | no false alarm | Claims wait for fee coins. Not read. |
+The storms that this file listed before are traced. Five were [the judge's fault](judge-miscounts-bad-disks.md), one gave [a false refusal](removed-nodes-step-is-called-refused.md), and three were faults of the claims, each with a file of its own.

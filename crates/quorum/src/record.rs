@@ -414,7 +414,13 @@ impl Channel {
 
     pub(crate) fn drop_spent_facts(&mut self) {
         let revoked = self.saved.as_ref().map_or(0, |state| state.revocations.count());
-        let live = if self.preimages().next().is_some() { self.live_hashes() } else { FxHashSet::default() };
+        let mut live =
+            if self.preimages().next().is_some() { self.live_hashes() } else { FxHashSet::default() };
+        // The close has shown these, so their HTLCs may be in a state that this record has yet to reach.
+        live.extend(self.facts.iter().filter_map(|fact| match fact {
+            Fact::Claimed(hash) | Fact::PartlyPaid(hash) => Some(*hash),
+            _ => None,
+        }));
         let is_behind = self
             .facts
             .iter()

@@ -342,3 +342,31 @@ fn nor_do_two_that_lack_its_forward() {
     bench.result(ticket).unwrap();
     assert!((2..5).all(|index| bench.record(index, B).facts.contains(&fact)));
 }
+
+#[test]
+fn a_claim_that_only_a_lagging_replica_saw_reaches_the_others_with_its_preimage() {
+    let mut bench = Bench::new();
+    bench.connect_only(&[1, 2, 3, 4]);
+    bench.advance(0, A, 0);
+    bench.wait(20);
+    let on_the_way = bench.record(1, A).clone();
+    bench.advance(0, A, 2);
+    bench.wait(20);
+    let preimage = bench.peers[&A].state().preimages().next().unwrap();
+    assert!(!bench.record(0, A).has_htlc_for(&preimage) && bench.record(1, A).has_htlc_for(&preimage));
+
+    let seer = bench.replicas[0].as_mut().unwrap();
+    seer.learn_preimages(&[(A, preimage)]);
+    seer.keep_claims(&[(A, preimage.hash())]);
+    bench.wait(20);
+    let mut nearer = bench.record(0, A).clone();
+    nearer.merge(&on_the_way);
+    assert!(nearer.preimages().eq([preimage]), "a state before the HTLC's must not drop it");
+
+    // What its watcher knew is gone, and so is the claim from the chain.
+    bench.start(0, Condition::Witnessed);
+    bench.heal();
+    bench.wait(3_000);
+    assert!(replicas().all(|index| bench.record(index, A).is_claimed(preimage.hash())));
+    assert_eq!(holders(&bench, &Fact::Preimage(preimage)), 5);
+}

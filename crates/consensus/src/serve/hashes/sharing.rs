@@ -159,11 +159,11 @@ impl Replica {
         for of_one in shown.chunk_by(|(one, _), (other, _)| one == other) {
             self.core.hashes.to_share.extend(of_one);
             of_one.iter().for_each(|&(id, preimage)| self.core.hashes.share(id, preimage));
-            // It may have missed the HTLC for good, and its peers copy the preimage from here.
-            if self.core.disk.is_full {
-                let facts = of_one.iter().map(|(_, preimage)| Fact::Preimage(*preimage));
-                facts::keep(&mut self.core, of_one[0].0, facts.collect());
-            }
+            // It may have missed the HTLC, and its peers copy the preimage from here along with the claim.
+            let (record, is_full) = (self.core.record(of_one[0].0), self.core.disk.is_full);
+            let (may_lag, live) = (record.exists() && record.frozen().is_none(), record.live_hashes());
+            let missed = of_one.iter().filter(|(_, one)| is_full || (may_lag && !live.contains(&one.hash())));
+            facts::keep(&mut self.core, record.id, missed.map(|(_, one)| Fact::Preimage(*one)).collect());
         }
         share_preimages(&mut self.core);
     }
