@@ -267,13 +267,19 @@ fn a_close_that_the_images_never_signed_puts_each_channel_of_its_node_in_doubt()
 
 #[test]
 fn two_replicas_that_merely_lack_that_commitment_raise_no_doubt() {
-    let mut world = World::new();
-    let id = world.open();
-    world.wait(100);
-    (3..5).for_each(|replica| world.kill(replica));
-    world.update(id, 1, 500);
-    let disks = backups(&world);
-    close_in_a_blackout(&mut world, id, 1, disks);
-    assert_eq!(doubts(&world, id), 0);
-    assert!(is_frozen(&world, id));
+    // Once they are back, their looks race their catching up.
+    for cut_ms in (0..1000).step_by(100) {
+        let mut world = World::new();
+        let id = world.open();
+        world.wait(100);
+        world.connected = vec![0, 1, 2];
+        world.update(id, 1, 500);
+        world.publish(id, 1);
+        world.mine(8);
+        world.wait(cut_ms);
+        world.connected = replicas().collect();
+        world.wait(3000);
+        assert_eq!(doubts(&world, id), 0);
+        assert!(world.is_sealed_anywhere(id), "the close has not been seen");
+    }
 }

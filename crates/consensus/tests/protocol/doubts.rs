@@ -110,3 +110,19 @@ fn a_trusted_replica_is_not_current_by_the_word_of_doubted_peers() {
     };
     assert!(outlook.cover.is_none_or(|cover| cover.age_ms >= 5000), "{:?}", outlook.cover);
 }
+
+#[test]
+fn a_commitment_on_the_chain_raises_it_only_if_three_trusted_replicas_lack_that() {
+    for (number, is_lacked) in [(1, false), (2, true)] {
+        let mut bench = Bench::new();
+        bench.connect_only(&[0, 1, 2]);
+        bench.advance(0, A, 1);
+        bench.silence_writers();
+        bench.pass_only(|_, _, message| !matches!(message.body, Body::Request(Request::Changes(_))));
+        assert!(bench.record(4, A).lacks_commitment(1));
+        bench.replicas[4].as_mut().unwrap().weigh_commitment(A, number);
+        bench.wait(1000);
+        assert_eq!([A, B].map(|id| bench.record(4, id).is_in_doubt()), [is_lacked; 2]);
+        assert!(bench.status(4).recovery.behind.is_none());
+    }
+}
