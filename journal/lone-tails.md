@@ -19,4 +19,16 @@ A trusted one takes it only if it has promised no later writer. Otherwise it kee
 
 Only those tails are dropped. A trusted peer's copy may be newer than the pages, and no peer would list it again.
 
-**What is left** is the old disk that returns while fewer than three replicas are trusted. The five then hold what they would if the step had been saved on that disk and two that are now old, so it must be kept.
+## In a blackout
+
+The old disk could still bring its tail into a comparison of five. The guess was that the five then hold just what they would if the step had been saved. They do not: a read has made all five promise a later writer.
+
+| option | result |
+| --- | --- |
+| Drop if three peers knew of the disk's successor when they were last trusted | Not built. That knowledge is in memory, so a second reboot loses it. |
+| Drop, and keep the share as an orphan | Not built. Within the faults covered, it leaves a sound channel unable to close for an HTLC. |
+| **A store that had a successor drops what three whole ones have promised past, before it gives a page** | One of the three voted for the tail if it was saved, and did so before its promise, so even its image holds it. |
+
+A doubted replica also no longer copies a doubted tail that it has promised past, or a neighbour would carry it into the comparison.
+
+The argument fails if the cluster resumed on images in between. The real disk then [contests](contests.md) that, unless its slot was lost at the time. In that case it keeps its tail, which is [the limit](bugs/unvetoed-step-comes-back.md).

@@ -47,4 +47,4 @@ A store of 0.6.0 has no token. Letting it pass where the bucket has no object wo
 
 Release 0.6.0 let real disks take the place of tripped images, one at a time, and merged the two histories. That needed tripped stores to forget their rejoins and withdraw their witnesses, and epochs that leapt, were lifted and [counted on from the date](dated-lives.md). All of that is gone, and commit 07e58f69 is the last release that has it. A proof is final, and a tripped store copies nothing.
 
-One merge remains. A real disk that is started beside images which still serve is taken for an old disk, which must rejoin. [Its count of votes could tell them apart](bugs/distant-fork-goes-unmarked.md). So the marks of forks and the kept shares stay, and so does the date in a life.
+A real disk that is started beside images which still serve [stops them](contests.md).

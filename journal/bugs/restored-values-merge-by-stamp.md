@@ -1,9 +1,9 @@
 # A real disk that is started beside serving images from the last second before a power cut merges its values with theirs by stamp
 
-- State: open
+- State: fixed
 - Harm: lost data
 - Found by: a developer
-- Test: `a_value_that_was_put_on_images_is_not_overwritten_by_an_earlier_put` in `crates/consensus/tests/protocol/forks.rs`
+- Test: `a_value_that_was_put_on_images_is_not_overwritten_by_an_earlier_put` in `crates/consensus/tests/protocol/resumptions.rs`
 
 **How it showed.** Only in a test. Three or more stores are restored, and the node puts a value before any proof comes. If the lost stores had seen more writers than the backups, their earlier put wins when they return.
 
@@ -11,4 +11,4 @@
 
 **Fix.** A [durable witness](../durable-witness.md) exposes restored stores and a [mark](../marks.md) whole images, so they take no put. If images from [the window](../../docs/promises.md#the-window) have served, real disks that return together are exposed, and after a proof nothing is copied. Epochs [counted on from the date](../dated-lives.md) for one release, and no longer do.
 
-**What is left.** One real disk returns while the images still serve, and no proof has come, which the runbook forbids. Release 0.6.0 kept the later put if the clocks were sound. Issue 91 gave that up with the dated epochs, so this is a trade and no impossibility. [Keeping such a disk out](distant-fork-goes-unmarked.md) would end it.
+One real disk that returns while the images still serve [stops the cluster](../contests.md), and no value is copied either way.

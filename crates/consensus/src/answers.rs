@@ -16,6 +16,15 @@ use crate::{
 
 impl Replica {
     pub(super) fn hear(&mut self, peer: u8, id: u64, head: &Head, answer: Answer) {
+        match &answer {
+            Answer::Pong { last_vote: Some(vote), .. } => self.hear_of_last_vote(peer, **vote),
+            Answer::Changes(listing) => self.hear_of_last_vote(peer, listing.last_vote),
+            Answer::Page(page) => {
+                self.hear_of_resumptions(&page.resumptions);
+                self.hear_of_last_vote(peer, page.last_vote);
+            }
+            _ => {}
+        }
         let (core, vector) = (&mut self.core, &head.vector);
         core.liveness.heard(peer, core.now);
         match answer {
@@ -57,7 +66,8 @@ impl Replica {
                     self.hear_loss(*loss);
                 }
             }
-            Answer::Changes(_) | Answer::Copies { .. } if tripwire::keeps_apart(core) => {}
+            Answer::Changes(_) | Answer::Copies { .. } | Answer::Inspected(_)
+                if tripwire::keeps_apart(core) => {}
             Answer::Stance(stance) => self.hear_stance(peer, id, *stance),
             Answer::Roster(theirs) => self.moves.learn(core, *theirs),
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),

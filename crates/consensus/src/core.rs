@@ -100,6 +100,8 @@ pub(super) struct Core {
     pub turn: Turn,
     /// Every channel's, at its place in the image. Working one out again takes five cache misses.
     summaries: Chunked<Summary>,
+    /// Since its writes were last taken.
+    pub has_uncounted_copy: bool,
     /// When the oldest receipt came that no flush has followed.
     unflushed_receipt: Option<Time>,
     random: ChaCha8Rng,
@@ -154,6 +156,7 @@ impl Core {
             shipping: Shipping::default(),
             value_mender: ValueMender::default(),
             turn: Turn::default(),
+            has_uncounted_copy: false,
             unflushed_receipt: None,
             // A late answer to an earlier run must match no request of this one.
             last_id: random.random(),
@@ -275,6 +278,7 @@ impl Core {
         if change.is_vote() {
             marks::keep_time(self);
         }
+        self.has_uncounted_copy |= self.image.meta.trusted && change.copies_what_is_saved();
         if change.needs_flush() {
             self.unflushed_receipt = None;
         } else if matches!(change, Change::Settle(_)) {

@@ -102,9 +102,10 @@ impl Replica {
     ) -> Self {
         // Release 0.3.0 could leave a store trusted in a life that its peers exclude.
         let is_retired = image.meta.vector.of(index).is_retired();
+        let must_rejoin = is_retired || !image.resumptions.contested().is_empty();
         let condition =
-            if condition == Condition::Exact && is_retired { Condition::Unproven } else { condition };
-        let proven = condition == Condition::Witnessed && image.meta.trusted && !is_retired;
+            if condition == Condition::Exact && must_rejoin { Condition::Unproven } else { condition };
+        let proven = condition == Condition::Witnessed && image.meta.trusted && !must_rejoin;
         let closing: Vec<_> =
             image.channels.unordered().filter(|record| record.seal.is_some()).cloned().collect();
         let mut core = Core::new(index, signer, image, random_seed, now);
@@ -310,6 +311,7 @@ impl Replica {
         self.facts.send_on(&mut self.core);
         self.follow_hashes();
         self.tell_outcomes();
+        trust::resumptions::count_copies(&mut self.core);
         if self.core.turn.end(self.core.now, !self.core.trusted.every_channel()) {
             self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
         }
@@ -393,10 +395,12 @@ impl Replica {
             }
             let meta = self.core.image.meta;
             // In one record, or a crash could leave the store with no sign that it is old.
-            let is_exposed = rejoined.of(me) != meta.rejoined.of(me) && meta != meta.lost();
+            let is_superseded = rejoined.of(me) != meta.rejoined.of(me);
+            let is_exposed = is_superseded && meta != meta.lost();
             let meta = if is_exposed { meta.lost() } else { meta };
             self.core.commit(Change::Meta(Meta { rejoined, ..meta }));
-            if is_exposed {
+            // One that was lost already has to look at its tails again before it gives another page.
+            if is_exposed || (is_superseded && !self.core.doubted_tails.is_empty()) {
                 self.doubt(true);
             }
         }

@@ -57,9 +57,10 @@ impl Replica {
             Request::Stance => self.moves.tell_stance(core, reply),
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),
-            Request::Rejoined(theirs, cold_start) => {
+            Request::Rejoined(theirs, cold_start, resumptions) => {
                 if let Address::Replica(_) = reply.to {
                     crate::trust::rejoin::hear_of_cold_start(core, cold_start);
+                    self.hear_of_resumptions(&resumptions);
                     self.merge_rejoined(&theirs);
                 }
             }
@@ -198,6 +199,8 @@ impl Replica {
                 doubts_channels: !self.core.trusted.every_channel(),
                 loss: self.core.image.meta.tripwire.tripped().map(|loss| Box::new(shown(loss))),
                 has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,
+                last_vote: matches!(reply.to, Address::Replica(_))
+                    .then(|| self.core.image.meta.last_vote.into()),
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },
         );

@@ -5,6 +5,7 @@ pub(crate) mod marks;
 pub(crate) mod proof_wait;
 pub(crate) mod rejoin;
 pub(crate) mod rejoin_quorum;
+pub(crate) mod resumptions;
 pub(crate) mod suspicions;
 pub(crate) mod tripwire;
 pub(crate) mod trust_log;

@@ -8,8 +8,8 @@ use signer::Certificate;
 
 use crate::{
     Birth, Breach, BrokenInvariant, Channel, Channels, Damage, Epoch, Extent, Fact, FirstBids, Gap,
-    Incarnation, LastVote, Lives, Promises, PromisesByNode, Record, Registers, ReplicaSet, Seal, Setback,
-    Stamp, Tail, Tokens, Tripwire, Value, ValueSummary, Vector, invariants, shares::AttemptId,
+    Incarnation, LastVote, Lives, Promises, PromisesByNode, Record, Registers, ReplicaSet, Resumptions, Seal,
+    Setback, Stamp, Tail, Tokens, Tripwire, Value, ValueSummary, Vector, invariants, shares::AttemptId,
 };
 
 /// After this many new HTLCs a channel's history row lists the older pending ones again. A penalty reads back only
@@ -148,6 +148,7 @@ pub enum Change {
     DamagedValue(ValueSummary) = 46,
     /// It goes to the durable witness and not to the log, so a full disk goes on marking.
     Tokens(Tokens) = 47,
+    Resumptions(Box<Resumptions>) = 48,
 }
 
 /// A change, with what it did to the image.
@@ -167,6 +168,7 @@ pub struct Image {
     pub meta: Meta,
     /// No entry ever leaves.
     pub added_nodes: PromisesByNode,
+    pub resumptions: Resumptions,
     pub channels: Channels,
     /// Their bytes are in the store alone.
     pub values: Registers<ValueSummary>,
@@ -180,6 +182,12 @@ impl Change {
     /// Whether others may count on this store for it.
     pub fn is_vote(&self) -> bool {
         matches!(self, Self::Accept { .. } | Self::AcceptAgain(_) | Self::PutValue(_) | Self::Seal { .. })
+    }
+
+    /// A store that missed the writer's request holds as much as one that voted, and its image lacks as much.
+    pub fn copies_what_is_saved(&self) -> bool {
+        matches!(self, Self::CopyValue(_))
+            || matches!(self, Self::Merge { record, .. } if record.saved.is_some())
     }
 
     /// False for what can be learned again, and so may wait for a flush that something else needs.
@@ -196,6 +204,7 @@ impl Change {
             | Self::ForgetValue(_)
             | Self::DamagedValue(_)
             | Self::Tokens(_)
+            | Self::Resumptions(_)
             | Self::Gap(_) => None,
             Self::Accept { update, .. } => Some(update.channel),
             Self::Merge { record, .. } => Some(record.id),
@@ -230,6 +239,7 @@ impl Change {
             | Self::ForgetValue(_)
             | Self::DamagedValue(_)
             | Self::Tokens(_)
+            | Self::Resumptions(_)
             | Self::Gap(_) => {}
             Self::Merge { record: theirs, .. } if record.pruned => record.merge(theirs),
             _ if record.pruned => {}
@@ -340,6 +350,9 @@ impl Image {
     ) -> Result<(Write, Option<Arc<Channel>>), BrokenInvariant> {
         if let Change::Promises(node, promises) = change {
             self.added_nodes.insert(node, promises);
+        }
+        if let Change::Resumptions(resumptions) = &change {
+            self.resumptions.clone_from(resumptions);
         }
         self.meta.follow(&change);
         if let Change::Tokens(tokens) = change {

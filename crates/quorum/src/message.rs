@@ -182,7 +182,7 @@ pub enum Request {
     /// Shows how far channels have come, in case the cluster has lost updates. Answered with the gravest verdict.
     Prove(Vec<Proof>) = 33,
     /// The sender's [`Meta::rejoined`](crate::Meta::rejoined). Not answered.
-    Rejoined(Box<Vector>, crate::Incarnation) = 35,
+    Rejoined(Box<Vector>, crate::Incarnation, Box<crate::Resumptions>) = 35,
 
     /// The answer to a step that the channel's frozen state includes.
     Recall {
@@ -262,6 +262,8 @@ pub enum Answer {
         loss: Option<Box<Loss>>,
         /// See [`Setback::Marked`](crate::Setback::Marked).
         has_accepted_a_loss: bool,
+        /// Told only to peers.
+        last_vote: Option<Box<crate::LastVote>>,
     } = 6,
     Status(#[borsh(serialize_with = "json::write", deserialize_with = "json::read")] Box<Status>) = 7,
     /// Answers a look or a seal.
@@ -431,6 +433,8 @@ pub enum Decision {
     FreeValues(NodeId),
     /// The stores have not been rolled back, whatever this channel's node fears.
     LiftDoubt(ChannelName),
+    /// At most two stores were old or lost when the cluster resumed, whichever newer disks this run has heard of.
+    Dismiss { run: u64 },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -554,6 +558,7 @@ pub struct Listing {
     pub summaries: Vec<RecordSummary>,
     pub next: Cursor,
     pub complete: bool,
+    pub last_vote: crate::LastVote,
 }
 
 /// The records that a page of a rejoin covers.
@@ -587,6 +592,10 @@ pub struct Page {
     pub is_replaced: bool,
     pub vouching: crate::Vouching,
     pub cold_start: crate::Incarnation,
+    pub last_vote: crate::LastVote,
+    /// The same, or the start of its last finished rejoin if that is later.
+    pub held: crate::LastVote,
+    pub resumptions: Box<crate::Resumptions>,
     /// The asker's life, as the sender's store knew it when that was last trusted. The default if it cannot tell.
     pub askers_life: crate::Incarnation,
 }

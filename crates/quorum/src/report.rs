@@ -294,6 +294,8 @@ pub struct RecoveryStatus {
     pub marks: crate::MarkStatus,
     /// While the highest of three trusted replicas' is the same, no images can have taken the stores' place.
     pub cold_start: (u32, u64),
+    /// The replicas in which a disk has turned up that is newer than the one on which the cluster resumed.
+    pub contested: Vec<u8>,
     /// The replicas of which two processes run.
     pub twins: Vec<u8>,
     /// The peers whose stores are of another cluster that the first release formed.
@@ -312,7 +314,18 @@ pub struct RecoveryStatus {
 
 impl RecoveryStatus {
     pub fn alarms(&self) -> impl Iterator<Item = String> + use<> {
-        self.loss_alarm().into_iter().chain(self.fork_alarm())
+        self.loss_alarm().into_iter().chain(self.contest_alarm()).chain(self.fork_alarm())
+    }
+
+    fn contest_alarm(&self) -> Option<String> {
+        self.contested.first().map(|replica| {
+            format!(
+                "The cluster resumed on an old image of replica {replica}, whose newer disk has turned up. No update is \
+                 saved, none of our commitments is published, and no store is overwritten. Follow the runbook for a \
+                 lost cluster. If at most two machines were restored or lost, run `quorumwatch attest {replica} \
+                 --not-rolled-back`."
+            )
+        })
     }
 
     fn fork_alarm(&self) -> Option<String> {

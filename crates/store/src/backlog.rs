@@ -12,6 +12,7 @@ const DIRTY_CHANNEL_BYTES: u64 = 256;
 pub(crate) struct Backlog {
     pub meta: Meta,
     pub added_nodes: PromisesByNode,
+    pub resumptions: quorum::Resumptions,
     /// As the start found it. It counts only while `meta` says so.
     pub damage: Option<Damage>,
     pub dirty: Dirty,
@@ -31,6 +32,7 @@ impl Backlog {
         Self {
             meta,
             added_nodes: image.added_nodes.clone(),
+            resumptions: image.resumptions.clone(),
             damage,
             dirty,
             has_every_record: false,
@@ -44,6 +46,7 @@ impl Backlog {
     pub fn add(&mut self, write: Write) {
         self.meta.follow(&write.change);
         match write.change {
+            Change::Resumptions(ref resumptions) => self.resumptions.clone_from(resumptions),
             Change::Promises(node, promises) => _ = self.added_nodes.insert(node, promises),
             Change::Gap(gap) => self.history.open_gap(gap),
             Change::DamagedValue(value) if self.history.values.add_damaged(value) => {

@@ -8,7 +8,9 @@ use std::{iter, ops::RangeInclusive, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelName, NodeId};
 use itertools::Itertools;
-use quorum::{Channel, Damage, Extent, Image, Meta, PromisesByNode, Record, RecordId, ValueId, ValueName};
+use quorum::{
+    Channel, Damage, Extent, Image, Meta, PromisesByNode, Record, RecordId, Resumptions, ValueId, ValueName,
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -48,6 +50,7 @@ pub(crate) struct Checkpoint {
     pub position: Position,
     pub meta: Meta,
     pub added_nodes: PromisesByNode,
+    pub resumptions: Resumptions,
     pub anchor: Anchor,
     /// It goes with every record, since the file that held it may be replaced.
     pub damage: Option<Damage>,
@@ -141,6 +144,7 @@ fn decode_record(key: &[u8], value: &[u8]) -> Result<Found> {
 fn image_of(
     meta: Meta,
     added_nodes: PromisesByNode,
+    resumptions: Resumptions,
     damage: Option<Damage>,
     records: impl Iterator<Item = Found>,
 ) -> (Image, Vec<Filed>) {
@@ -154,7 +158,7 @@ fn image_of(
     });
     let (channels, values) = (channels.collect(), filed.iter().map(Filed::summary).collect());
     let damage = damage.filter(|_| meta.extent == Extent::DamagedRecords);
-    (Image { meta, added_nodes, channels, values, damage, tokens: Default::default() }, filed)
+    (Image { meta, added_nodes, resumptions, channels, values, damage, tokens: Default::default() }, filed)
 }
 
 fn unreadable(cause: std::io::Error) -> Error {
@@ -166,12 +170,15 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
 }
 
 /// The promises are part of it, so that no damaged range of records can hide the loss of one.
-type Head = (Position, Meta, Anchor, PromisesByNode);
+type Head = (Position, Meta, Anchor, PromisesByNode, Resumptions);
 
-/// Before format 5 a head ended after its second part.
+/// Before format 7 a head ended after its fourth part, and before format 5 after its second.
 fn decode_head(bytes: &[u8]) -> Result<Head> {
     decode(bytes).or_else(|_| {
-        decode(bytes).map(|(position, meta)| (position, meta, Anchor::default(), PromisesByNode::new()))
+        let (position, meta, anchor, added_nodes) = decode(bytes).or_else(|_| {
+            decode(bytes).map(|(position, meta)| (position, meta, Anchor::default(), PromisesByNode::new()))
+        })?;
+        Ok((position, meta, anchor, added_nodes, Resumptions::default()))
     })
 }
 
@@ -195,7 +202,7 @@ fn get<T>(records: &dyn Table, key: &[u8], decode: fn(&[u8]) -> Result<T>) -> Re
 /// The image in the records table. Ids are random, so each thread reads as many.
 pub(crate) fn load(
     records: &dyn Table,
-    (position, meta, anchor, added_nodes): Head,
+    (position, meta, anchor, added_nodes, resumptions): Head,
     threads: usize,
 ) -> Result<Loaded> {
     // A border lacks most of an id, so it is no key. Each node's channels are cut into a part for each thread.
@@ -216,7 +223,7 @@ pub(crate) fn load(
         Ok((place, found))
     })?;
     let found = read.into_iter().sorted_by_key(|(place, _)| *place).flat_map(|(_, found)| found);
-    let (image, values) = image_of(meta, added_nodes, get(records, &DAMAGE_KEY, decode)?, found);
+    let (image, values) = image_of(meta, added_nodes, resumptions, get(records, &DAMAGE_KEY, decode)?, found);
     Ok(Loaded { position, anchor, head_is_newest: true, image, values, in_doubt: InDoubt::default() })
 }
 
@@ -226,7 +233,7 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
     let Some((head, head_is_newest)) = entries.remove(&[HEAD][..]) else {
         return damaged("the records table has no readable checkpoint");
     };
-    let (position, meta, anchor, added_nodes) = decode_head(&head)?;
+    let (position, meta, anchor, added_nodes, resumptions) = decode_head(&head)?;
     let earlier = entries.remove(&DAMAGE_KEY[..]).filter(|(_, is_newest)| *is_newest);
     let earlier = earlier.map(|(bytes, _)| decode(&bytes)).transpose()?;
     let (mut found, mut known_newest) = (Vec::new(), FxHashSet::default());
@@ -240,8 +247,10 @@ pub(crate) fn salvage(records: &dyn Table) -> Result<Loaded> {
     let ranges: Option<_> =
         lost.iter().map(|keys| record_at(keys.start()).zip(record_at(keys.end()))).collect();
     let ranges = ranges.filter(|_| head_is_newest && !is_unexplained);
-    let ((image, values), in_doubt) =
-        (image_of(meta, added_nodes, earlier, found.into_iter()), InDoubt { lost, known_newest, ranges });
+    let ((image, values), in_doubt) = (
+        image_of(meta, added_nodes, resumptions, earlier, found.into_iter()),
+        InDoubt { lost, known_newest, ranges },
+    );
     Ok(Loaded { position, anchor, head_is_newest, image, values, in_doubt })
 }
 
@@ -253,10 +262,12 @@ pub(crate) fn create(disk: &dyn Disk) -> Result<()> {
 }
 
 fn commit_records(records: &dyn Table, checkpoint: &Checkpoint, values: &[Filed]) -> Result<()> {
-    let Checkpoint { position, meta, anchor, added_nodes, damage, dirty, has_every_record, .. } = checkpoint;
+    let Checkpoint {
+        position, meta, anchor, added_nodes, resumptions, damage, dirty, has_every_record, ..
+    } = checkpoint;
     // Only the files that are older than these records can be done without.
     let replaced = if *has_every_record { records.flaws() } else { Vec::new() };
-    let head = (vec![HEAD], Some(encode(&(position, meta, anchor, added_nodes))));
+    let head = (vec![HEAD], Some(encode(&(position, meta, anchor, added_nodes, resumptions))));
     let damage = damage.as_ref().map(|damage| (DAMAGE_KEY.to_vec(), Some(encode(damage))));
     let channels = dirty.iter().filter_map(|(id, record)| match record {
         Record::Channel(channel) => Some((*id, channel)),

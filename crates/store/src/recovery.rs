@@ -220,6 +220,7 @@ fn rescue(
         position,
         meta: Meta { extent, ..image.meta.lost() },
         added_nodes: image.added_nodes.clone(),
+        resumptions: image.resumptions.clone(),
         anchor,
         damage,
         dirty: image.records().map(|record| (record.id(), record)).chain(backlog.dirty.clone()).collect(),

@@ -249,6 +249,7 @@ impl Store {
                     position: log.end(),
                     meta: backlog.meta,
                     added_nodes: backlog.added_nodes.clone(),
+                    resumptions: backlog.resumptions.clone(),
                     anchor,
                     damage: backlog.damage.clone().filter(|_| has_every_record),
                     dirty,

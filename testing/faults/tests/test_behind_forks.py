@@ -13,11 +13,20 @@ from faults.rig.waiting import until, within
 
 
 def return_newer_stores(cluster: Cluster) -> None:
+    """Each stops the cluster, and the operator wrongly overrules it."""
     time.sleep(1)
     for replica in ALL:
         cluster.kill(replica, power_cut=True)
         swap_disk(cluster, replica, keep_as="stand-in", put_back="real", with_witness=True)
         cluster.start(replica)
+        until(
+            lambda: [view["state"] for view in cluster.status()["replicas"]].count("trusted") == 0,
+            "the refusal",
+        )
+        until(
+            lambda: cluster.command("attest", str(replica), "--not-rolled-back", "--yes").returncode == 0,  # noqa: B023
+            "the operator's word",
+        )
         until(
             lambda: [view["state"] for view in cluster.status()["replicas"]] == ["trusted"] * 5, "the rejoin"
         )

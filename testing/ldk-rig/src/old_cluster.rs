@@ -141,14 +141,23 @@ pub fn expect_refusal(world: &mut World<Guard>, channels: &[client::ChannelId]) 
     Ok(())
 }
 
-/// One at a time beside images that serve, which the runbook forbids. Each rejoins from them, and their values merge.
+/// One at a time beside images that serve, and the operator wrongly overrules each. Their values then merge.
 pub fn mix_real_disks_in(world: &mut World<Guard>) -> Result<()> {
     for replica in 0..5 {
         [Op::PowerOff { replica }, Op::Restore { replica }, Op::Start { replica }]
             .iter()
             .try_for_each(|op| world.cluster.apply(op))?;
         world.run_until("the real disk to copy", |world| {
-            statuses(world).iter().filter(|status| status.lag_ms.is_some_and(|lag| lag <= 1000)).count() == 5
+            let statuses = statuses(world);
+            let contests = |status: &&Status| status.recovery.contested.contains(&status.replica);
+            for status in statuses.iter().filter(contests) {
+                let word = status.recovery.run.map(|run| Decision::Dismiss { run });
+                drop(word.map(|word| world.cluster.observer().decide(status.replica, word).wait()));
+            }
+            let has_copied = |status: &&Status| {
+                status.trust == client::Trust::Trusted && status.lag_ms.is_some_and(|lag| lag <= 1000)
+            };
+            statuses.iter().filter(has_copied).count() == 5
         })?;
         await_readiness(world)?;
     }

@@ -18,16 +18,16 @@ pub enum TailRule {
     DropLoneTail,
     /// A replica that hears three trusted ones copies no doubted store's tail.
     TakeNoDoubtedTail,
-    /// A replica that is cut off takes a doubted store's tail only if it is doubted too, or knows no later writer.
+    /// A replica that is cut off takes a doubted store's tail only if it knows no later writer.
     CutOffKeepsDoubt,
     /// A replica tells a reader that an invalid step has wiped its tail, and the reader then flushes a veto.
     TellOfLostTail,
-    /// A comparison of five drops nothing.
+    /// A comparison of five drops no whole store's tail.
     DropOnlyBesideTrusted,
     /// A tail stays if one of the three holds it too.
     DropOnlyWhatAllLack,
-    /// The assumption that no disk with a tail that was read as unsaved takes part in a comparison of five.
-    NoOldTailInComparison,
+    /// A bad disk gives no page while it holds a tail that three whole stores have promised past, as a read makes them.
+    DropBeforeComparison,
 }
 
 pub fn explore_lone_tails(without: Option<TailRule>) -> Outcome {
@@ -108,9 +108,10 @@ impl LoneTails {
             visit(next, format_args!("a replica rejoins through three, of which {holders} hold the tail"));
         }
         let holders = state.count(|replica| replica.has_tail);
-        let is_assumed_away =
-            holders > 0 && state.fate == Fate::ReadAsUnsaved && self.holds(TailRule::NoOldTailInComparison);
-        if state.trusted(true) + state.trusted(false) < MAJORITY && !is_assumed_away {
+        let awaits_drop = state.count(|replica| replica.has_tail && replica.standing == Standing::Bad) > 0
+            && state.fate == Fate::ReadAsUnsaved
+            && self.holds(TailRule::DropBeforeComparison);
+        if state.trusted(true) + state.trusted(false) < MAJORITY && !awaits_drop {
             let drops = has_tail && holders == 1 && !self.holds(TailRule::DropOnlyBesideTrusted);
             visit(
                 state.with(at, Standing::Trusted, holders > 0 && !drops),
@@ -149,7 +150,12 @@ impl Model for LoneTails {
             if has_source {
                 visit(state.with(at, standing, true), format_args!("a replica accepts or copies the tail"));
             }
-            let may_take = standing != Standing::Trusted || !self.holds(TailRule::CutOffKeepsDoubt);
+            if standing == Standing::Bad {
+                visit(state.with(at, standing, false), format_args!("a bad disk drops its tail"));
+            }
+            let may_take = standing == Standing::Bad
+                || (standing == Standing::Rebooted && state.fate != Fate::ReadAsUnsaved)
+                || !self.holds(TailRule::CutOffKeepsDoubt);
             if may_take && state.count(|replica| replica.ever_had_tail) > 0 {
                 visit(
                     state.with(at, standing, true),

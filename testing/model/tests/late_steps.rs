@@ -32,7 +32,7 @@ fn dropping_fewer_tails_makes_a_read_untrue_and_dropping_more_freezes_a_revoked_
         (TakeNoDoubtedTail, ReadStaysTrue),
         (CutOffKeepsDoubt, ReadStaysTrue),
         (TellOfLostTail, ReadStaysTrue),
-        (NoOldTailInComparison, ReadStaysTrue),
+        (DropBeforeComparison, ReadStaysTrue),
         (DropOnlyBesideTrusted, NeverRevoked),
         (DropOnlyWhatAllLack, NeverRevoked),
     ] {

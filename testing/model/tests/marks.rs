@@ -2,7 +2,8 @@
 
 use clap::ValueEnum;
 use quorumwatch_model::{
-    BadVoters, MarkRule, Outcome, Property, VoucherRule, explore_marks, explore_vouchers,
+    BadVoters, MarkRule, Outcome, Property, ResumptionRule, VoucherRule, explore_marks, explore_resumptions,
+    explore_vouchers,
 };
 
 const OUTSIDE_THE_WINDOW: BadVoters = BadVoters { most: 3, in_window: false };
@@ -63,5 +64,15 @@ fn every_rule_of_the_count_is_needed() {
             Some(Property::SavedNeverLost),
             "without {rule:?}"
         );
+    }
+}
+
+#[test]
+fn a_disk_contests_a_resumption_just_if_it_cast_a_vote_that_the_cluster_lacks() {
+    holds(explore_resumptions(None));
+    for rule in ResumptionRule::value_variants() {
+        let is_too_wide = *rule == ResumptionRule::RejoinCoversVotes;
+        let expected = if is_too_wide { Property::SoundNeverTrips } else { Property::SavedNeverLost };
+        assert_eq!(broken(explore_resumptions(Some(*rule))), Some(expected), "without {rule:?}");
     }
 }

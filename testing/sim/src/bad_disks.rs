@@ -93,8 +93,13 @@ impl World {
     /// The operator gives `replace` if `status` asks for it.
     pub fn replace_if_asked(&mut self, index: u8) {
         let Some(process) = &self.hosts[usize::from(index)].process else { return };
-        if process.replica.status(process.clock.read(self.now)).recovery.awaits_replace {
+        let recovery = process.replica.status(process.clock.read(self.now)).recovery;
+        if recovery.awaits_replace {
             self.give_replace(index);
+        }
+        // No storm lets the cluster resume on three bad disks, so the word is true.
+        if let Some(run) = recovery.run.filter(|_| !recovery.contested.is_empty()) {
+            self.decide(index, Decision::Dismiss { run });
         }
     }
 

@@ -62,6 +62,11 @@ impl World {
             "replica {index}"
         );
         self.record.path(marks.vouching == quorum::Vouching::Mark, "a store claims its mark");
+        for slot in &recovery.contested {
+            let had_an_old_disk = self.hosts[usize::from(*slot)].has_lost_a_disk;
+            require!(self.record, had_an_old_disk, "only an image's real disk contests", "replica {slot}");
+        }
+        self.record.path(!recovery.contested.is_empty(), "a real disk contests a resumption");
         self.record.path(marks.is_exposed, "a mark exposes a store");
         self.record.path(marks.surprises > 0, "a mark is taken over");
         self.record.path(is_trusted && marks.is_unproven && marks.confirmed_ms_ago.is_some(), "marks lapse");

@@ -73,13 +73,15 @@ fn a_replica_that_has_yet_to_copy_a_fork_publishes_nothing_once_the_real_disks_a
     assert!(record.frozen().is_some() && !record.is_outdated());
     for index in replicas() {
         put_in(&mut world, index, &newer);
-        world.wait(2000);
+        world.overrule(index);
+        world.wait(1800);
     }
     assert!(world.full_status(4).recovery.behind.is_none());
     world.wait(PROOF_WAIT_MS);
 
     // It is trusted, and its record is that of the images.
     lagging.image.meta = world.machine(4).disk.image.meta;
+    lagging.image.resumptions = world.machine(4).disk.image.resumptions.clone();
     world.machine(4).disk = lagging;
     world.drops = |message| matches!(message.body, Body::Answer(Answer::Changes(_) | Answer::Copies { .. }));
     (0..4).for_each(|index| world.machine(index).reaches_chain = false);

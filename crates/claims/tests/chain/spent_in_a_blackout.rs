@@ -78,7 +78,8 @@ fn bring_back(world: &mut World, real: Vec<Disk>) {
     for (replica, disk) in replicas().zip(real) {
         world.machine(replica).disk = disk;
         world.start(replica, Condition::Unproven);
-        world.wait(2000);
+        world.overrule(replica);
+        world.wait(1800);
     }
     world.wait(PROOF_WAIT_MS + 20_000);
 }

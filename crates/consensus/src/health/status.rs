@@ -127,6 +127,7 @@ impl Replica {
             awaits_attest: marks::awaits_attest(core),
             marks: marks::status(core, now),
             cold_start: (core.image.meta.cold_start.counter, core.image.meta.cold_start.random),
+            contested: core.image.resumptions.contested().iter().collect(),
             twins: self.twins.known(core, now),
             strangers: self.strangers.iter().collect(),
             behind: core.image.meta.tripwire.tripped().map(|loss| shown(loss.channel)),

@@ -10,10 +10,12 @@ impl Replica {
     pub(crate) fn decide(&mut self, reply: ReplyTo, decision: Decision) {
         let core = &mut self.core;
         match decision {
-            Decision::Replace { run } | Decision::Attest { run } if run != core.run => {}
+            Decision::Replace { run } | Decision::Attest { run } | Decision::Dismiss { run }
+                if run != core.run => {}
             Decision::Replace { .. } if !core.is_lost() => {}
             Decision::Replace { .. } => core.trusted.change_doubt(|doubt| doubt.is_replaced = true),
             Decision::Attest { .. } => marks::attest(core),
+            Decision::Dismiss { .. } => self.dismiss_contest(),
             Decision::Drain { generation } => self.moves.drain(generation),
             Decision::Exclude(absent) => self.exclusion.order(absent, core.now),
             Decision::RemoveNode(node) if node == NodeId::FIRST || self.unborn.is_some() => {}

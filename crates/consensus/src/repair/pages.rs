@@ -112,6 +112,9 @@ fn heading(core: &Core, asker: Address) -> Page {
         is_replaced: core.trusted.is_replaced(),
         vouching: marks::vouching(core),
         cold_start: core.image.meta.cold_start,
+        last_vote: core.image.meta.last_vote,
+        held: marks::newest_held(core),
+        resumptions: Box::new(core.image.resumptions.clone()),
         askers_life: if let Address::Replica(peer) = asker {
             trusted_under.of(peer)
         } else {

@@ -109,19 +109,20 @@ pub(crate) fn unsettled(core: &mut Core, reply: ReplyTo) {
 pub(crate) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
     let restart = Cursor { run: core.run, index: core.changes.end(), scan_from: Some(RecordId::default()) };
     let cursor = if cursor.run == core.run { cursor } else { restart };
+    let last_vote = core.image.meta.last_vote;
     let listing = match cursor.scan_from {
         Some(from) => {
             let mut summaries = Vec::with_capacity(LISTED_CHANNELS);
             let scan_from = scan(core, from, LISTED_CHANNELS, &mut summaries);
-            Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false }
+            Listing { summaries, next: Cursor { scan_from, ..cursor }, complete: false, last_vote }
         }
         None => match core.changes.since(cursor.index, core.now, |id| core.summary(id)) {
             Some((summaries, index, is_all)) => {
                 // A doubted store may lack what was saved, so its word tells no peer that it has caught up.
                 let complete = is_all && core.trusted.every_channel();
-                Listing { summaries, next: Cursor { index, ..cursor }, complete }
+                Listing { summaries, next: Cursor { index, ..cursor }, complete, last_vote }
             }
-            None => Listing { summaries: Vec::new(), next: restart, complete: false },
+            None => Listing { summaries: Vec::new(), next: restart, complete: false, last_vote },
         },
     };
     core.answer_now(reply, Answer::Changes(listing));

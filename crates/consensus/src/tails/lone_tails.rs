@@ -1,8 +1,9 @@
 //! The tails that a doubted store brings along.
 //!
 //! A read that all five answer leaves no veto, so an old disk may hold a tail that the node was told is not saved.
-//! Three trusted replicas hold every saved update between them, so a tail that they all lack can go. Any wider rule
-//! would freeze a revoked state, since a saved update may be only a tail wherever it is held.
+//! Three trusted replicas hold every saved update between them, so a tail that they all lack can go. So can an old
+//! store's, if three whole ones have promised a later writer. A saved update may be only a tail wherever it is held, so
+//! a rule that merely counted its holders would freeze a revoked state.
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
@@ -11,7 +12,7 @@ use quorum::{
     Change, Channel, Fact, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp,
 };
 
-use crate::{core::Core, repair::merge::Merge, tails::displaced_tails};
+use crate::{core::Core, repair::merge::Merge, tails::displaced_tails, trust::rejoin_quorum::Store};
 
 /// Those held when the rejoin began, or copied from a doubted peer. Any other may be of an update that is newer than the pages.
 #[derive(Default)]
@@ -21,6 +22,10 @@ impl DoubtedTails {
     pub fn all_in(image: &Image) -> Self {
         let stamp = |record: &Arc<Channel>| Some((record.id, record.tail.as_ref()?.stamp));
         Self(image.channels.unordered().filter_map(stamp).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }
 
@@ -56,6 +61,29 @@ pub(crate) fn drop_unless_proven(core: &mut Core, lone: &[ChannelName], end: Opt
     }
 }
 
+/// For a store in whose place another has rejoined, before it gives a page. A peer accepts nothing of a writer that it has promised past, so even its
+/// image from then on holds what it accepted. If the tail was saved, one of three such peers gives it back.
+///
+/// That fails only if the cluster has resumed on images since, which this store can rule out unless its slot was lost then.
+pub(crate) fn drop_those_promised_past(core: &mut Core, peers: &[(Store, &Page)]) {
+    let (meta, me) = (&core.image.meta, core.index);
+    let is_superseded = meta.blank && core.image.damage.is_none() && meta.admitted < meta.rejoined.of(me);
+    // An empty store has cast no vote, and has only copies.
+    let was_empty = meta.admitted == Default::default() && meta.last_vote == Default::default();
+    if !is_superseded || !(was_empty || core.image.resumptions.descend_from(me, meta.last_vote)) {
+        return;
+    }
+    let is_promised_past = |(id, stamp): &&(ChannelName, Stamp)| {
+        let is_past = |(store, page): &&(Store, &Page)| {
+            store.damage.as_ref().is_none_or(|damage| !damage.reaches(RecordId::Channel(*id)))
+                && page.promises.get(&id.node).is_some_and(|promises| stamp.epoch < promises.promised)
+        };
+        peers.iter().filter(is_past).count() >= MAJORITY
+    };
+    let denied = Vec::from_iter(core.doubted_tails.0.iter().filter(is_promised_past).map(|(id, _)| *id));
+    drop_unless_proven(core, &denied, None);
+}
+
 fn is_still_doubted(core: &Core, record: &Channel) -> bool {
     !core.trusted.channel(record.id)
         && record.tail.as_ref().is_some_and(|tail| core.doubted_tails.0.contains(&(record.id, tail.stamp)))
@@ -83,23 +111,23 @@ pub(crate) fn leave_out_if_doubted(copy: &mut RecordCopy) {
     }
 }
 
-/// For a copy that no rejoin depends on, which may come while this replica is cut off. The doubt stays with the tail:
-/// a doubted store takes it as if it had brought it along, and a trusted one only if no writer can have denied it.
+/// For a copy that no rejoin depends on, which may come while this replica is cut off. The tail is taken only if no
+/// writer is known that can have denied it, and by a doubted store as if it had brought it along.
 pub(crate) fn keep_doubted(core: &mut Core, copy: &mut RecordCopy) {
     let id = copy.record.id;
     let Some(tail) = copy.record.tail.clone().filter(|_| copy.is_doubted) else { return };
-    if !core.trusted.channel(id) {
+    if tail.stamp.epoch < core.promises(id.node).promised {
+        // The peer's secret is true whatever became of the step, and may be all that punishes a cheat.
+        let record = Arc::make_mut(&mut copy.record);
+        record.add_facts(tail.update.step.revocation.map(Fact::Revocation).as_slice());
+        record.tail = None;
+    } else if !core.trusted.channel(id) {
         let own = core.record(id);
         if (copy.record.saved_count(), Some(tail.stamp))
             > (own.saved_count(), own.tail.as_ref().map(|own| own.stamp))
         {
             core.doubted_tails.0.insert((id, tail.stamp));
         }
-    } else if tail.stamp.epoch < core.promises(id.node).promised {
-        // The peer's secret is true whatever became of the step, and may be all that punishes a cheat.
-        let record = Arc::make_mut(&mut copy.record);
-        record.add_facts(tail.update.step.revocation.map(Fact::Revocation).as_slice());
-        record.tail = None;
     }
 }
 

@@ -119,7 +119,7 @@ pub(crate) fn awaits_attest(core: &Core) -> bool {
 }
 
 /// A finished rejoin has copied whatever earlier lives saved, so only a vote in a later one counts against it.
-fn newest_held(core: &Core) -> LastVote {
+pub(crate) fn newest_held(core: &Core) -> LastVote {
     let Meta { last_vote, rejoined, .. } = core.image.meta;
     last_vote.max(LastVote { life: rejoined.of(core.index), count: 0 })
 }
@@ -291,6 +291,7 @@ impl Replica {
         if core.marks.confirmed.is_some() {
             (core.trusted, core.doubted_tails) = (Trusted::ALL, Default::default());
             crate::trust::rejoin::note_cold_start(core);
+            crate::trust::resumptions::note_exact_store(core);
             core.commit(Change::Meta(Meta { trusted: true, ..core.image.meta }));
             self.follow_up();
         } else if !has_time || (core.marks.has_looked() && vouching(core) != Vouching::Passes) {

@@ -17,7 +17,7 @@ use crate::{
     trust::{
         marks,
         rejoin_quorum::{Lack, Quorum, Store, Voucher, needs_no_real_disk, quorum},
-        tripwire,
+        resumptions, tripwire,
         trusted::{Evidence, Records, Trusted},
     },
 };
@@ -43,12 +43,19 @@ pub(crate) struct Herald {
 impl Herald {
     pub fn tick(&mut self, core: &mut Core) {
         let Meta { rejoined, cold_start, .. } = core.image.meta;
-        if core.trusted.everything() && (rejoined != self.told || core.now >= self.again_at) {
+        // A contest leaves no replica trusted, and none asks for pages.
+        let has_news = core.trusted.everything() || core.image.resumptions.were_ever_contested();
+        if has_news && (rejoined != self.told || core.now >= self.again_at) {
             (self.told, self.again_at) = (rejoined, core.now + HERALD_EVERY);
             core.peers().for_each(|peer| {
-                core.ask_after_flush(peer, 0, Request::Rejoined(Box::new(rejoined), cold_start))
+                let resumptions = Box::new(core.image.resumptions.clone());
+                core.ask_after_flush(peer, 0, Request::Rejoined(Box::new(rejoined), cold_start, resumptions))
             });
         }
+    }
+
+    pub fn hurry(&mut self) {
+        self.again_at = Time::ZERO;
     }
 }
 
@@ -206,9 +213,13 @@ impl Rejoin {
 
     fn await_life(&mut self, core: &mut Core) {
         self.sweep.is_listing(core);
-        // After `replace` no real disk is awaited, and its peers' rejoins need its pages.
         let lack = self.quorum_once_readmitted(core).err();
-        match lack.filter(|_| !core.trusted.is_replaced()) {
+        let stores = self.sweep.pages().map(|(peer, page)| (store_of(core, peer, page), page));
+        let whole = Vec::from_iter(stores.filter(|(store, _)| !store.is_lost || store.damage.is_some()));
+        lone_tails::drop_those_promised_past(core, &whole);
+        // After `replace` no real disk is awaited, and its peers' rejoins need its pages. Those would show its tails.
+        let awaits_promises = lack == Some(Lack::Pages) && !core.doubted_tails.is_empty();
+        match lack.filter(|_| awaits_promises || !core.trusted.is_replaced()) {
             // Only an attested store gets as far as the claims, and a peer may need its pages before it makes one.
             None | Some(Lack::Claims) => (self.progress_at, self.sweep) = (core.now, new_life(core)),
             Some(Lack::Pages) => await_pages(core, &mut self.sweep),
@@ -298,6 +309,7 @@ fn step(core: &mut Core, merge: &mut Merge) -> Result<Step, Lack> {
         core.trusted.set_lack(None);
         if !rests_on_trusted_peers {
             note_cold_start(core);
+            resumptions::note_comparison(core, merge.pages());
         }
         admit(core);
         // Before a store votes in another's place, a quorum must be able to expose that one if it returns.

@@ -10,7 +10,7 @@ use quorum::{Change, Incarnation, Lives, Loss, MAJORITY, Meta, Proven, Tripwire,
 use crate::{
     Action, Notice, Replica,
     core::Core,
-    trust::{forks, marks},
+    trust::{forks, marks, resumptions},
 };
 
 pub(crate) fn has_tripped(core: &Core) -> bool {
@@ -22,6 +22,7 @@ pub(crate) fn keeps_apart(core: &Core) -> bool {
     let serves = || core.trusted.anything() || core.liveness.majority_serving(core.now);
     has_tripped(core)
         || core.marks.is_refuted
+        || resumptions::is_contested(core)
         || (core.tripped_replicas.iter().any(|peer| core.liveness.is_live(peer, core.now)) && !serves())
 }
 

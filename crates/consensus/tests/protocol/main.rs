@@ -42,6 +42,7 @@ mod recording;
 mod rejoining;
 mod replacing;
 mod reserve;
+mod resumptions;
 mod returns;
 mod shipping;
 mod slowness;

@@ -32,12 +32,19 @@ pub fn roll_back(bench: &mut Bench, backups: &[Disk; 5]) {
     bench.wait_until(|bench| bench.trusted().len() == 5);
 }
 
-/// Starts each replica on its real disk, and lets it catch up.
+/// The operator says that the cluster was not rolled back, if a real disk contests that.
+pub fn dismiss(bench: &mut Bench, index: u8) {
+    bench.wait(200);
+    bench.decide(index, Decision::Dismiss { run: bench.status(index).recovery.run.unwrap() });
+}
+
+/// Starts each replica on its real disk, overrules it, and lets it catch up.
 pub fn bring_back(bench: &mut Bench, newest: &[Disk; 5], order: impl IntoIterator<Item = u8>) {
     bench.wait(1000);
     for index in order {
         bench.restore(index, newest[usize::from(index)].clone());
-        bench.wait(1500);
+        dismiss(bench, index);
+        bench.wait(1300);
     }
 }
 
@@ -116,6 +123,9 @@ fn a_state_that_was_frozen_before_the_proof_came_is_never_signed() {
     let Rollback { mut bench, writer, newest, .. } = rollback();
     assert_eq!(bench.close(writer, A), Ok(0));
     bench.restore(0, newest[0].clone());
+    bench.wait(1000);
+    assert!(bench.trusted().is_empty() && bench.close(writer, A).is_err());
+    dismiss(&mut bench, 0);
     bench.wait(1000);
     assert!(replicas().all(|index| bench.record(index, A).is_outdated()));
     assert_eq!(bench.close(writer, A), BEHIND);

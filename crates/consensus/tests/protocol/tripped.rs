@@ -8,7 +8,7 @@ fn put(bench: &mut Bench, writer: usize, byte: u8) {
 }
 
 /// All that `recover` and a node's store go by.
-fn history(disk: &Disk) -> impl PartialEq + use<> {
+pub fn history(disk: &Disk) -> impl PartialEq + use<> {
     let states = disk.image.channels.values().map(|record| Vec::from_iter(record.states().cloned()));
     (Vec::from_iter(states), disk.history.clone(), disk.values.clone())
 }
@@ -100,7 +100,9 @@ fn resumed_by_an_earlier_release() -> (Bench, [Disk; 5]) {
     check(&mut bench, writer, A, secrets[0]);
     bench.wait(500);
     let mut tripped = bench.disks.clone();
-    tripped.iter_mut().for_each(|disk| disk.image.meta.rejoined = Vector::default());
+    for Disk { image, .. } in &mut tripped {
+        (image.meta.rejoined, image.meta.last_vote, image.resumptions) = Default::default();
+    }
     let loss = tripped[0].image.meta.tripwire.tripped().unwrap();
     for Disk { image: Image { meta, .. }, .. } in &mut newest {
         (meta.tripwire, meta.vector) =

@@ -36,6 +36,9 @@ pub struct AttestArgs {
     /// The replica whose original disk runs with no mark or no durable witness to vouch for it
     #[arg(value_parser = replica_number())]
     replica: u8,
+    /// Say instead that the cluster lost nothing when it resumed on an image of this replica, whose newer disk is back
+    #[arg(long)]
+    not_rolled_back: bool,
     /// Confirm that the store holds everything that this replica last wrote
     #[arg(long)]
     yes: bool,
@@ -100,9 +103,12 @@ pub const BEFORE_ATTESTING: [&str; 3] = [
     "A false `attest` can publish a revoked commitment, and lose every coin in that channel.",
 ];
 
-pub async fn attest(AttestArgs { replica, yes, bundle }: AttestArgs) -> anyhow::Result<()> {
+pub async fn attest(AttestArgs { replica, not_rolled_back, yes, bundle }: AttestArgs) -> anyhow::Result<()> {
     let operator = connect(&bundle).await?;
     let status = status_of(&operator, replica).await?;
+    if not_rolled_back {
+        return dismiss(&operator, &status, yes).await;
+    }
     let is_lost = |status: &Status| matches!(status.trust, Trust::Doubted { blank: true, .. });
     let counts =
         |status: &Status| status.trust == Trust::Trusted || !is_lost(status) && is_vouched_for(status);
@@ -132,6 +138,26 @@ pub async fn attest(AttestArgs { replica, yes, bundle }: AttestArgs) -> anyhow::
         "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
     );
     say!("The store of replica {replica} now counts as whole, unless it restarts before it is trusted.")?;
+    Ok(())
+}
+
+async fn dismiss(operator: &Operator, status: &Status, yes: bool) -> anyhow::Result<()> {
+    let replica = status.replica;
+    let run = status.recovery.run.filter(|_| !status.recovery.contested.is_empty());
+    let run =
+        run.with_context(|| format!("nothing was changed: replica {replica} knows of no newer disk"))?;
+    ensure!(
+        yes,
+        "nothing was changed.\nMake sure that at most two machines were restored or lost when the cluster resumed.\n\
+         Otherwise this merges two histories, which can lose payments and a node's data.\n\
+         To go on, run this again with --yes"
+    );
+    let status = operator.decide(replica, Decision::Dismiss { run }).await;
+    ensure!(
+        status.is_ok_and(|status| status.recovery.contested.is_empty()),
+        "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
+    );
+    say!("The newer disk now counts as an old one, and the cluster resumes once all five answer.")?;
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! Power is cut just after an update, five images serve, and the real machines return before any proof has come.
+//! Each stops the cluster, and the operator wrongly overrules it.
 
-use quorum::ReplicaSet;
+use quorum::{Decision, ReplicaSet};
 
 use super::{CHANNELS, Restores};
 use crate::dice::ms;
@@ -12,7 +13,7 @@ impl Restores {
         places.clone().for_each(|_| self.open());
         self.trade(places.clone(), 6);
         self.wait(ms(600));
-        let images = self.snapshots(ReplicaSet::ALL);
+        let (images, votes_of_images) = (self.snapshots(ReplicaSet::ALL), self.last_votes());
 
         self.dice().replicas(0..3).iter().for_each(|index| self.cluster.stop(index, false));
         self.trade(places.clone(), 2);
@@ -42,6 +43,14 @@ impl Restores {
             self.cluster.stop(index, true);
             self.cluster.machines[usize::from(index)].restore_image(&store);
             self.cluster.start(index);
+            if self.last_votes()[usize::from(index)] > votes_of_images[usize::from(index)] {
+                self.wait_for("a real disk stops its images", |run| {
+                    run.cluster
+                        .statuses()
+                        .all(|status| status.recovery.contested == [index] && status.only_salvages())
+                });
+                self.decide(index, |run| Decision::Dismiss { run });
+            }
             self.await_trust();
             if self.dice().percent(30) {
                 self.reboot_one();
@@ -53,6 +62,10 @@ impl Restores {
         places.for_each(|place| drop(self.close(place)));
         self.check_nothing_revoked_can_be_signed();
         require!(self.record, self.behind() == 0, "no sound cluster trips", "{} have", self.behind());
+    }
+
+    fn last_votes(&self) -> [Option<quorum::LastVote>; 5] {
+        [0, 1, 2, 3, 4].map(|index| self.cluster.replica(index).map(|replica| replica.image().meta.last_vote))
     }
 
     /// Until `status` shows that each holds what its peers held at this moment.

@@ -132,6 +132,16 @@ impl World {
         self.machines[usize::from(index)].start(condition, self.starts, self.now);
     }
 
+    /// The operator says that the cluster was not rolled back, though this replica's real disk has stopped it.
+    pub fn overrule(&mut self, index: u8) {
+        self.wait(200);
+        let word = quorum::Decision::Dismiss { run: self.full_status(index).recovery.run.unwrap() };
+        let body = quorum::Body::Request(quorum::Request::Decide(word));
+        let message = quorum::Message { id: 0, head: Default::default(), body };
+        let (replica, ..) = self.machines[usize::from(index)].running.as_mut().unwrap();
+        replica.receive(self.now, quorum::Address::Client(u64::MAX), message);
+    }
+
     pub fn restart_all(&mut self) {
         replicas().for_each(|index| self.start(index, Condition::Witnessed));
     }

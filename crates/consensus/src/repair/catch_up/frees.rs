@@ -78,7 +78,7 @@ impl Frees {
     pub fn listed(&mut self, core: &mut Core, from: u8, listing: Listing) {
         let peer = &mut self.peers[usize::from(from)];
         let is_last = source::is_last(&listing, peer.cursor);
-        let Listing { mut summaries, next, complete } = listing;
+        let Listing { mut summaries, next, complete, .. } = listing;
         (peer.cursor, peer.list_at) = (next, if is_last { core.now + LIST_EVERY } else { core.now });
         for listed in &summaries {
             if let RecordSummary::Channel(summary) = listed

@@ -2,7 +2,7 @@
 
 use channel::{ChannelName, Step};
 
-use super::tails::{number_in_the_end, read, read_past_old_disks, restart, rivals, strand};
+use super::tails::{black_out_with, number_in_the_end, read, read_past_old_disks, restart, rivals, strand};
 use crate::bench::prelude::*;
 use crate::{bench::*, full_replicas::fill};
 
@@ -111,16 +111,12 @@ fn a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_deni
     assert!(bench.save(0, A, step).unwrap().secret.is_some());
     bench.silence_writers();
     let real = bench.disks[0].clone();
-    replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
-    bench.wait_until(|bench| bench.trusted().len() == 5);
-    bench.restore(0, Disk::default());
-    bench.wait_until(|bench| bench.trusted().len() == 5);
+    bench.disks = images;
+    black_out_with(&mut bench, &[Disk::default()], 0);
     let writer = bench.new_writer();
     bench.wait(500);
     assert_eq!(read(&mut bench, writer).seq, 0);
 
-    bench.disks[0].image.channels = real.image.channels;
-    replicas().for_each(|index| bench.start(index, Condition::Unproven));
-    bench.wait_until(|bench| bench.trusted().len() == 5);
+    black_out_with(&mut bench, &[real], 0);
     assert_eq!(number_in_the_end(&mut bench), 1);
 }

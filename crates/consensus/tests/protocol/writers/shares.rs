@@ -22,6 +22,7 @@ fn await_trust(bench: &mut Bench) {
 
 fn put_back(bench: &mut Bench, index: u8, disk: &Disk) {
     bench.restore(index, disk.clone());
+    crate::proofs::dismiss(bench, index);
     await_trust(bench);
     bench.idle(Time::from_millis(600));
 }

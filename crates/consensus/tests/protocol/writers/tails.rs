@@ -7,7 +7,7 @@ use channel::{ChannelName, ChannelState, Invalid, Step};
 use crate::bench::prelude::*;
 use crate::{
     bench::*,
-    proofs::{Rollback, bring_back, rollback},
+    proofs::{Rollback, bring_back, dismiss, rollback},
 };
 
 const OUT_OF_ORDER: Error = Error::Refused(Refusal::Invalid(Invalid::OutOfOrder));
@@ -448,9 +448,33 @@ fn a_step_that_a_read_has_not_shown_does_not_come_back_with_an_old_disk() {
     }
 }
 
-/// The five then hold what they would if the step had been saved on these two and on a disk that is now old.
+/// Starts these disks in a blackout, and the other replicas on their own that much later.
+pub(super) fn black_out_with(bench: &mut Bench, disks: &[Disk], others_after_ms: u64) {
+    replicas().for_each(|index| bench.kill(index));
+    (0..).zip(disks).for_each(|(index, disk)| bench.restore(index, disk.clone()));
+    bench.start(2, Condition::Unproven);
+    bench.wait(others_after_ms);
+    for index in replicas().skip(disks.len()).filter(|index| *index != 2) {
+        bench.start(index, Condition::Unproven);
+    }
+    bench.wait(1000);
+    (0..disks.len() as u8).for_each(|index| bench.replace(index));
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+}
+
 #[test]
-fn in_a_blackout_it_can_but_only_until_the_channels_next_step() {
+fn nor_in_a_blackout() {
+    for (count, others_after_ms, blackouts_before) in [(1, 0, 0), (2, 0, 0), (1, 3000, 0), (2, 3000, 2)] {
+        let (mut bench, old) = read_past_old_disks();
+        (0..blackouts_before).for_each(|_| black_out_with(&mut bench, &[], 0));
+        black_out_with(&mut bench, &old[..count], others_after_ms);
+        assert_eq!(number_in_the_end(&mut bench), 0, "{count} disks, {others_after_ms} ms");
+    }
+}
+
+/// The cluster may then have resumed on four images, and this be the last disk with a saved update.
+#[test]
+fn it_can_if_the_slot_was_lost_in_an_earlier_blackout_but_only_until_the_channels_next_step() {
     for has_moved in [false, true] {
         let before = Bench::new().peers[&A].clone();
         let (mut bench, [old, _]) = read_past_old_disks();
@@ -459,17 +483,10 @@ fn in_a_blackout_it_can_but_only_until_the_channels_next_step() {
             bench.peers.insert(A, before);
             bench.advance(1, A, 2);
         }
-        bench.disks[0].image.channels = old.image.channels;
-        replicas().for_each(|index| bench.start(index, Condition::Unproven));
-        bench.wait_until(|bench| bench.trusted().len() == 5);
+        black_out_with(&mut bench, &[Disk::default()], 0);
+        black_out_with(&mut bench, &[old], 0);
         let writer = restart(&mut bench);
-        let is_back = read(&mut bench, writer).digest == unshown;
-        match has_moved {
-            true => assert!(!is_back),
-            false => {
-                open_bug::expect_failure!("unvetoed-step-comes-back", u8::from(is_back), right: 0, today: 1)
-            }
-        }
+        assert_eq!(read(&mut bench, writer).digest == unshown, !has_moved);
     }
 }
 
@@ -486,6 +503,7 @@ fn return_beside_images(on_images: impl FnOnce(&mut Bench)) -> Bench {
     for (index, disk) in replicas().zip(real) {
         bench.wait_until(|bench| bench.trusted().len() == 5);
         bench.restore(index, disk);
+        dismiss(&mut bench, index);
     }
     bench.wait(1000);
     bench
