@@ -84,7 +84,44 @@ Admission could also ask that an HTLC be worth its commitment with every slot fu
 The first thousand lost one HTLC. A close that only our balance paid for was not counted when premiums were sized, so three closes bid 1.7 times the rate and left their claims five crumbs.
 
 The aim was no loss in 20,000. We ran 14,833 more, with 104,134 HTLCs that were worth their fee, and **12 lost some**. Two of those were [a displaced claim that seemed pinned](bugs/displaced-claim-seems-pinned.md), and are won now.
-The other ten are [open](bugs/last-premiums-leave-crumbs.md): seeds 10738, 11133, 11146, 13097, 20932, 31204, 32610, 32959, 52558 and 52938. Each had an outage that left two to four blocks. None without an outage lost anything.
+The other ten were [a further bug](bugs/last-premiums-leave-crumbs.md): seeds 10738, 11133, 11146, 13097, 20932, 31204, 32610, 32959, 52558 and 52938. Each had an outage that left two to four blocks. None without an outage lost anything.
+
+### The last blocks
+
+Admitting at the ledger's 25% instead of 15% won seven of those ten by itself. We had guessed that it would win all. Tracing the plans of the others showed three faults that no margin mends. They were mended together, so their separate gains are not measured.
+
+| seed | what happened | the rule now |
+| --- | --- | --- |
+| 32959 | Two replicas borrowed from a third, and both took its largest coin. The claim that was replaced lost a block, took that for a pin, and paid 560 sat/vB at 200. | While up to 64 claims are at risk and cannot each have a coin that pays for the dearest, one replica has all the coins. |
+| 52558 | The rehearsal counted on a coin for the second block. A close with two blocks to spare took it. | The limit that held for late claims holds for every claim that the rehearsal puts last. |
+| 20932 | A small HTLC took two coins, with which it could not pay the going rate. It still counted as competing, and kept them from an HTLC three times its size. | Such a claim is priced out, and so gives way. |
+
+### Free slots
+
+[Padding after admission](bugs/padding-empties-the-wallet.md) made the wallet short for HTLCs that were worth their padded close. A channel now counts with its free slots filled, up to what its HTLCs hold. No HTLC is declined for its size, only for the wallet's.
+
+| forwards that the recommended wallet admits, at 50 slots | before | now |
+| --- | --- | --- |
+| 500,000 sat each, 50 to a pair of channels | 250 | 200 |
+| 1,000,000 sat each, on two channels of their own whose closes are not promised | 84, computed | 17 |
+| 100,000 sat each, likewise | 84, computed | 77 |
+
+A channel whose HTLCs hold less than its close and claims cost, about 200,000 sat, takes nothing more. We did not build two other ways. Refusing a padded commitment lets any payer close a channel. Counting on the promised closes' part would make them late whenever a payer pads.
+
+The writer does not know a forward's channels, so it books the most slots of any until the next measure. One channel without limits therefore slows bursts of large payments on all.
+
+### Closes leave what was insured
+
+No replica knows which HTLCs were admitted. But it knows how much room admission had, and that much of their need is insured. HTLCs beyond it cannot make a promised close late.
+
+Two simpler rules fail by arithmetic, and were not built. With a third of the wallet as it is now, each batch of closes takes two thirds of what the last one left. With the whole need only in a wallet that does not cover the closes, the last few closes are always covered. So the insured sum falls only with the need, and a replica that restarts adds back what closed channels have spent.
+The cushion alone still lost three of 509 sieges. A split for the closes was paid before any reservation, and a sender could raise a close from the whole surplus. Both now leave the cushion.
+The sum follows the insured rate down, as admission does: an HTLC that came at 300 sat/vB is no longer insured at 450 once fees have fallen.
+
+### The sieges again
+
+Free slots leave a wallet so much to spare that the old sieges would pass for that reason. So half of them now count no free slots, and in the other half channels have 2 to 483 slots, which payers mostly fill. Eight in ten have an outage, and 15% have forty ordered closes.
+
 
 ### The cost to updates
 

@@ -45,7 +45,8 @@ impl Prices {
     pub const WORTHWHILE_PERCENT: u64 = 90;
 
     /// Winning at a rate takes more than paying it: a premium over other bids, and the splits that make the coins.
-    pub const TO_WIN_PERCENT: u64 = 115;
+    /// Admission and reservations both go by this.
+    pub const TO_WIN_PERCENT: u64 = 125;
 
     pub const fn at_sat_vb(rate: u64) -> Self {
         Self { sat_per_kwu: rate.saturating_mul(250) }
@@ -68,6 +69,11 @@ impl Prices {
     /// What one HTLC adds to a close.
     pub fn output_sat(self) -> u64 {
         self.fee_sat((commitment_weight(1) - commitment_weight(0)).to_wu())
+    }
+
+    /// A cost once peers have filled so many free slots. No fee passes the `value_sat` of the HTLCs that it wins.
+    pub fn padded_sat(self, cost_sat: u64, slots: usize, value_sat: u64) -> u64 {
+        (cost_sat + slots as u64 * self.output_sat()).min(value_sat).max(cost_sat)
     }
 
     pub fn is_worth_claiming(self, htlc_sat: u64) -> bool {

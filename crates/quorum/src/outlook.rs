@@ -81,6 +81,8 @@ pub struct Cover {
     pub least_htlc_sat: u64,
     /// The going rate, or [`Cover::LEAST_SAT_VB`] if that is more. A commitment's padding is judged by it.
     pub padding_prices: Prices,
+    /// The most that a peer can fill on any one channel.
+    pub slots: u16,
     /// The need counts every update that the replica held this long ago.
     pub age_ms: u64,
 }
@@ -89,30 +91,42 @@ impl Cover {
     /// In a calm, what depends on the going rate allows for this one.
     pub const LEAST_SAT_VB: u32 = 50;
 
-    /// Of forwards whose onward expiries are not known, so that each may take a transaction of its own.
-    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
-        self.cost_of((0..).zip(amounts_sat))
+    /// The same, for costs that leave out what peers may add.
+    pub fn unpadded(self) -> Self {
+        Self { slots: 0, ..self }
     }
 
-    /// Of forwards with the expiries and amounts of these.
-    pub fn cost_of_offers<'a>(&self, htlcs: impl IntoIterator<Item = &'a Htlc>) -> u64 {
-        self.cost_of(htlcs.into_iter().map(|htlc| (htlc.cltv_expiry, htlc.amount_sat())))
+    /// Of one channel's forwards whose onward expiries are not known, so that each may take a transaction and a channel
+    /// of its own.
+    pub fn cost_of_forwards(&self, amounts_sat: impl Iterator<Item = u64>) -> u64 {
+        self.cost_of((0..).zip(amounts_sat), [1, usize::MAX])
+    }
+
+    /// Of forwards with the expiries and amounts of these, which come in and go out on at most so many channels.
+    pub fn cost_of_offers<'a>(&self, htlcs: impl IntoIterator<Item = &'a Htlc>, channels: [usize; 2]) -> u64 {
+        self.cost_of(htlcs.into_iter().map(|htlc| (htlc.cltv_expiry, htlc.amount_sat())), channels)
     }
 
     /// A forward may take both of its channels on chain, but only one of its two HTLCs is ours to claim.
-    fn cost_of(&self, forwards: impl Iterator<Item = (u32, u64)>) -> u64 {
+    fn cost_of(&self, forwards: impl Iterator<Item = (u32, u64)>, channels: [usize; 2]) -> u64 {
         let offers = forwards.map(|(expiry, sat)| (HtlcBatch::of(Direction::Offered, expiry, sat), sat));
         let mut offers: SmallVec<[_; 4]> = offers.collect();
         offers.sort_unstable_by_key(|(batch, sat)| (*batch, Reverse(*sat)));
         let outputs = offers.iter().filter(|(_, sat)| *sat >= DUST_SAT).count() as u64;
-        let close_sat = if offers.is_empty() { 0 } else { self.close_sat };
-        2 * (close_sat + outputs * self.prices.output_sat()) + self.prices.claims_sat(offers.into_iter())
+        let close_sat =
+            if offers.is_empty() { 0 } else { self.close_sat + outputs * self.prices.output_sat() };
+        let value_sat = offers.iter().fold(0, |sum, (_, sat)| sat.saturating_add(sum));
+        let [incoming, onward] = channels.map(|count| count.min(offers.len()) * usize::from(self.slots));
+        let onward_sat = close_sat + self.prices.claims_sat(offers.into_iter());
+        self.prices.padded_sat(close_sat, incoming.saturating_sub(outputs as usize), value_sat)
+            + self.prices.padded_sat(onward_sat, onward, value_sat)
     }
 
     /// Of a payment to the node with these parts. Each may have come on a channel of its own.
     pub fn cost_of_payment(&self, parts_sat: impl Iterator<Item = u64>) -> u64 {
         let listed = parts_sat.filter(|sat| *sat >= DUST_SAT);
-        listed.map(|sat| self.close_sat + self.prices.output_sat() + self.prices.claim_sat(sat, true)).sum()
+        let cost_sat = |sat| self.close_sat + self.prices.output_sat() + self.prices.claim_sat(sat, true);
+        listed.map(|sat| self.prices.padded_sat(cost_sat(sat), self.slots.into(), sat)).sum()
     }
 
     /// What the wallet must hold to take on this much more.

@@ -144,19 +144,19 @@ impl Forwards {
             return Verdict::Refused(Undefended::OnwardPadded);
         }
         let (booked_sat, any_one_sat) = if is_forward {
-            (cover.cost_of_offers(htlcs), cover.cost_of_forwards([u64::MAX].into_iter()))
+            let channels =
+                [self.padding.count_sources(htlcs), if onward.is_some() { 1 } else { htlcs.len() }];
+            (cover.cost_of_offers(htlcs, channels), cover.unpadded().cost_of_forwards([u64::MAX].into_iter()))
         } else {
             (
                 cover.cost_of_payment(htlcs.iter().map(Htlc::amount_sat)),
-                cover.cost_of_payment([u64::MAX].into_iter()),
+                cover.unpadded().cost_of_payment([u64::MAX].into_iter()),
             )
         };
         if htlcs.iter().any(|htlc| htlc.amount_sat() < cover.least_htlc_sat) {
             return Verdict::Refused(Undefended::FeeWallet { needed_sat: booked_sat, held_sat: 0 });
         }
-        // A measure may count the other outputs already, so they are weighed each time and never booked.
-        let others_sat = self.padding.cost_beside(htlcs, cover.prices.output_sat());
-        let cost_sat = if htlcs.is_empty() { any_one_sat } else { booked_sat + others_sat };
+        let cost_sat = if htlcs.is_empty() { any_one_sat } else { booked_sat };
         let uncounted_sat = self.in_flight_sat
             + self.grants.booked_sat
             + self.saved.since(as_of)
@@ -196,7 +196,10 @@ impl Forwards {
             return leaving_room(0);
         }
         let shares = self.padding.sources_of(forwards).map(|ours| {
-            cover.cost_of_offers(ours.htlcs.iter().filter(|htlc| htlc.direction == Direction::Received))
+            cover.unpadded().cost_of_offers(
+                ours.htlcs.iter().filter(|htlc| htlc.direction == Direction::Received),
+                [1, 1],
+            )
         });
         leaving_room(shares.max().unwrap_or(0))
     }

@@ -53,13 +53,16 @@ def test_coins_that_are_being_withdrawn_back_no_forward(cleanup: ExitStack) -> N
     cluster.must("fee-wallet", "withdraw", "--replica", cluster.bundle(0), "--yes")
     until(lambda: cluster.chain.waiting(surplus), "the withdrawal")
     time.sleep(5)
-    # At the insured rate, the coins that stay win the HTLCs of three channels, and the whole wallet those of all.
+    # At the insured rate, the coins that stay win one padded channel's HTLCs, and the whole wallet those of all.
     made = forward_all(incoming, onward)
-    require(2 <= made <= 4, f"the forwards of {made} of 6 channels were admitted")
+    require(1 <= made <= 2, f"the forwards of {made} of 6 channels were admitted")
 
 
 def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int, sat: int = 100_000) -> tuple[int, int]:
-    """How many of 483 forwards are made in a calm, and how many of those are unclaimed at this rate."""
+    """How many of 483 forwards are made in a calm, and how many of those are unclaimed at this rate.
+
+    The payer fills the slots that they leave.
+    """
     cluster = Cluster(cleanup, coins=[250_000] * coins)
     onward, incoming = channels(cluster, 2, 300_000_000)
     cluster.mine()
@@ -75,6 +78,7 @@ def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int, sat: int = 100_000
         incoming.save_preimages(*more)
         onward.update(4_000_000)
         made += more
+    incoming.update(4_000_000, made + [Htlc(IN, 400, 600) for _ in range(483 - len(made))])
     cluster.chain.ask(rate)
     while cluster.chain.height < expiry:
         cluster.mine(pause=1.5)
@@ -82,14 +86,14 @@ def lost_in_a_rise(cleanup: ExitStack, coins: int, rate: int, sat: int = 100_000
 
 
 def test_forwards_of_a_calm_are_declined_or_claimed_at_the_insured_rate(cleanup: ExitStack) -> None:
-    made, lost = lost_in_a_rise(cleanup, 32, 200)
-    # The fourth 21 need 6,350,000 sat of the 7,560,000 that the coins are worth, and the fifth 7,850,000.
-    require(84 <= made <= 105, f"a wallet of 8,000,000 sat admitted {made} forwards")
+    made, lost = lost_in_a_rise(cleanup, 56, 200)
+    # The fourth 21 need 11,700,000 sat of the 13,240,000 that the coins are worth, and the fifth 14,100,000.
+    require(84 <= made <= 105, f"a wallet of 14,000,000 sat admitted {made} forwards")
     require(not lost, f"{lost} HTLCs that are worth their fee are unclaimed at their expiry")
 
 
 def test_a_wallet_that_fees_have_outgrown_loses_only_what_it_cannot_pay_for(cleanup: ExitStack) -> None:
-    coins, rate = 160, 450
+    coins, rate = 190, 450
     made, lost = lost_in_a_rise(cleanup, coins, rate, sat=300_000)
     assert made == 483 and lost
     # Each coin's input takes 68 vB, the close 461 and 43 for each HTLC, and each claim 166.

@@ -52,6 +52,7 @@ impl Due {
             may_borrow: false,
             awaits_cheap_block: false,
             replaceable_fee: Amount::ZERO,
+            can_stand_back: false,
             kind: Kind::Pressed,
         })
     }
@@ -152,7 +153,7 @@ impl Planner<'_> {
                 continue;
             }
             let (outputs, own_fee_sat) = match channel.close {
-                Close::Unconfirmed { outputs, own_fee_sat } => (outputs, own_fee_sat),
+                Close::Unconfirmed { outputs, own_fee_sat, .. } => (outputs, own_fee_sat),
                 Close::Confirmed => (0, 0),
             };
             let close = Runner {

@@ -115,7 +115,9 @@ impl Engine {
         let (funded, refusals, need) = (entry.funded, entry.refusals, entry.need(height));
         let taker = (need, entry.last_in_time(height), claim.key.channel.map(|id| id.node));
         let (mut coins, mut grant, paid) = (entry.coins.clone(), entry.grant, entry.paid);
-        let (rate, surplus) = (market.planning_rate(), self.attempts.plan.surplus);
+        let (rate, plan) = (market.planning_rate(), &self.attempts.plan);
+        let can_wait = claim.stake.contested.is_empty() && grant.reserved == Amount::ZERO;
+        let surplus = if can_wait { less(plan.surplus, plan.cushion) } else { plan.surplus };
         let draws_on_wallet = claim.takes_coins() || claim.key.channel.is_none();
         let allowed = |grant: Grant, coins: usize| {
             if draws_on_wallet {

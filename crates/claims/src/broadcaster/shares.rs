@@ -81,6 +81,17 @@ impl Shares {
         shares
     }
 
+    /// Gives them all to one replica. Two that borrow from a third would both take its largest coin.
+    pub fn pool(&mut self, payer: u8) {
+        let mut all = Share::default();
+        for share in &mut self.0 {
+            all.left.append(&mut share.left);
+            all.free.append(&mut share.free);
+        }
+        all.left.sort_unstable();
+        self.0[usize::from(payer)] = all;
+    }
+
     pub fn worth(&self) -> Amount {
         self.0.iter().flat_map(|share| &share.left).copied().sum()
     }

@@ -20,6 +20,10 @@ impl Charges {
         self.0.get(&node).copied().unwrap_or(0)
     }
 
+    pub fn total_sat(&self) -> u64 {
+        self.0.values().sum()
+    }
+
     /// Each node's part of what is left.
     pub fn divide(&self, supply: u64, mut wants: BTreeMap<NodeId, u64>) -> BTreeMap<NodeId, u64> {
         let draw = |(node, wanted): (&NodeId, &u64)| Draw { spent: self.of(*node), wanted: *wanted };

@@ -58,7 +58,7 @@ impl Lot {
             let wu = BY_WEIGHT.claim_sat(u64::MAX, batches.insert(htlc.batch()));
             let lot = Self { claims: 1, value_sat: htlc.sat, wu, own_fee_sat: 0 };
             match (&mut lots[..], channel.close) {
-                ([], Close::Unconfirmed { outputs, own_fee_sat }) => lots
+                ([], Close::Unconfirmed { outputs, own_fee_sat, .. }) => lots
                     .push((htlc.expiry, Self { wu: wu + BY_WEIGHT.close_sat(outputs), own_fee_sat, ..lot })),
                 // None is worth more than the one that pays for its close or its transaction.
                 ([.., (_, last)], _) if lot.density() > last.density() => {

@@ -14,7 +14,7 @@ use crate::resolver::rush::Crowd;
 use crate::tracker::deadlines::{LEISURELY, RECEIVED_LEAD};
 
 /// A reservation allows for a claim's premium, or for a rise in fees.
-pub(crate) const RESERVED_PERCENT: u64 = 125;
+pub(crate) const RESERVED_PERCENT: u64 = Prices::TO_WIN_PERCENT;
 /// The least that beats a rate, and leaves room for a replacement.
 pub(crate) const BARE_PERCENT: u64 = 103;
 
@@ -35,7 +35,7 @@ impl Rates {
 
     /// What admission goes by.
     pub fn to_win_insured(self) -> Prices {
-        self.insured.times_percent(Prices::TO_WIN_PERCENT)
+        self.insured.times_percent(RESERVED_PERCENT)
     }
 
     /// After a small rise.
@@ -43,7 +43,7 @@ impl Rates {
         FeeRate::from_sat_per_kwu(self.stress().times_percent(150).sat_per_kwu)
     }
 
-    /// What closes without HTLCs must leave the HTLCs. At the insured rate, that would make promised closes late.
+    /// What closes without HTLCs must leave even the HTLCs that came without room in the wallet.
     pub fn stress(self) -> Prices {
         self.going.max(Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()))
     }
@@ -53,14 +53,17 @@ impl Rates {
 pub(crate) struct Sums {
     pub htlcs: u64,
     pub offered: u64,
+    offered_sat: u64,
     /// At the going rate. Every HTLC counts, since a preimage may yet make it ours.
     pub need_sat: u64,
     /// The same as admission counts it, and the virtual bytes that it is for.
     pub worst_sat: u64,
     pub worst_vb: u64,
     /// Of those that are ours, as admission counts it and at the stress rate.
-    pub insured_sat: u64,
+    insured_sat: u64,
     pub stress_sat: u64,
+    /// What padding could add to that, should the received ones become ours.
+    incoming_padding_sat: u64,
     /// How many closes that includes.
     pub closes: u64,
     /// The transactions that they may need in one block, each of which takes a coin.
@@ -110,14 +113,22 @@ impl Sums {
         let may_be_incoming = reserved_sat == 0
             && ours().next().is_some()
             && value_sat(htlcs().filter(|htlc| !htlc.is_ours())) > 2 * close_sat;
+        let offered = || htlcs().filter(|htlc| htlc.title == Title::Offered);
+        let (insured, all_sat) = (rates.to_win_insured(), value_sat(htlcs()));
+        let padded_sat = |cost_sat, value_sat| insured.padded_sat(cost_sat, channel.free_slots(), value_sat);
+        let admitted_sat = channel.admitted_cost_sat(insured);
+        let insured_sat = padded_sat(admitted_sat, value_sat(ours()));
+        let closed_sat = admitted_sat.max(channel.close_sat(insured));
         Self {
             htlcs: channel.htlcs.len() as u64,
-            offered: htlcs().filter(|htlc| htlc.title == Title::Offered).count() as u64,
+            offered: offered().count() as u64,
+            offered_sat: value_sat(offered()),
             // An HTLC of any size forces the close.
             need_sat: channel.cost_sat(rates.going, worth_claiming).max(channel.close_sat(rates.going)),
-            worst_sat: channel.cost_sat(rates.to_win_insured(), htlcs()),
+            worst_sat: padded_sat(channel.cost_sat(insured, htlcs()), all_sat),
             worst_vb: channel.size_vb(),
-            insured_sat: channel.admitted_cost_sat(rates.to_win_insured()),
+            insured_sat,
+            incoming_padding_sat: padded_sat(closed_sat, all_sat) - insured_sat.max(closed_sat),
             stress_sat: channel.admitted_cost_sat(rates.stress()),
             closes: u64::from(ours().next().is_some() && matches!(channel.close, Close::Unconfirmed { .. })),
             transactions: count_batches(worthwhile.clone()),
@@ -131,6 +142,8 @@ impl Sums {
         *self = Self {
             htlcs: change(self.htlcs, other.htlcs),
             offered: change(self.offered, other.offered),
+            offered_sat: change(self.offered_sat, other.offered_sat),
+            incoming_padding_sat: change(self.incoming_padding_sat, other.incoming_padding_sat),
             need_sat: change(self.need_sat, other.need_sat),
             worst_sat: change(self.worst_sat, other.worst_sat),
             worst_vb: change(self.worst_vb, other.worst_vb),
@@ -291,8 +304,14 @@ impl NodeExposure {
         self.upstream_sat(rates.reserved()) + self.sums.incoming_sat
     }
 
+    /// What wins its HTLCs at the insured rate, whatever their peers add.
+    pub fn insured_sat(&self, rates: Rates) -> u64 {
+        let Sums { insured_sat, incoming_padding_sat, offered_sat, .. } = self.sums;
+        insured_sat + self.upstream_sat(rates.to_win_insured()) + incoming_padding_sat.min(offered_sat)
+    }
+
     /// The closes of the channels that its offered HTLCs came in on. Those are not known, so the dearest count.
-    pub fn upstream_sat(&self, prices: Prices) -> u64 {
+    fn upstream_sat(&self, prices: Prices) -> u64 {
         self.upstream_closes().map(|(outputs, channels)| channels * prices.close_sat(outputs)).sum()
     }
 

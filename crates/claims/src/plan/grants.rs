@@ -100,6 +100,14 @@ impl<'a> Grants<'a> {
         Some(wanted.min(most)).filter(|fee| *fee >= least.min(wanted))
     }
 
+    /// What is left for closes without HTLCs, if they have to leave any of it.
+    pub fn beside_cushion(&self) -> Amount {
+        match self.ledger.cushion_sat {
+            0 => Amount::MAX_MONEY,
+            sat => less(self.surplus + self.loan, Amount::from_sat(sat)),
+        }
+    }
+
     pub fn extend(&mut self, claim: &Claim, grant: &mut Grant, fee: Amount) {
         self.draw(claim, less(fee, grant.most));
         grant.most = grant.most.max(fee);

@@ -28,7 +28,7 @@ pub(crate) struct Ledger {
     pub against_pins_sat: BTreeMap<NodeId, u64>,
     /// What each node has of all that is reserved for HTLCs and their closes.
     pub parts_sat: BTreeMap<NodeId, u64>,
-    /// What the HTLCs would need of the surplus at the stress rate.
+    /// What the HTLCs would need of the surplus after a rise in fees, which closes without HTLCs leave them.
     pub cushion_sat: u64,
     /// Some HTLC has less than its whole reservation.
     pub is_short: bool,
@@ -53,7 +53,12 @@ pub(crate) struct Reservation {
 }
 
 impl Ledger {
-    pub fn reserve(exposure: &Exposure, charges: &Charges, held_sat: u64, height: u32) -> Self {
+    pub fn reserve(
+        exposure: &Exposure,
+        charges: &Charges,
+        [held_sat, insured_sat]: [u64; 2],
+        height: u32,
+    ) -> Self {
         let (rates, for_htlcs_sat, nodes) =
             (exposure.rates(), exposure.sums().reserved_sat, exposure.nodes());
         // A lone node's climbs have its surplus. One of several has as much, whatever the others have pending.
@@ -79,20 +84,21 @@ impl Ledger {
         };
         let at_stress_sat =
             for_htlcs_sat.saturating_mul(rates.stress().sat_per_kwu) / rates.reserved().sat_per_kwu.max(1);
+        let stress_sat = at_stress_sat.min(exposure.sums().stress_sat).saturating_sub(for_htlcs_sat);
         Self {
             reservations,
             reserved_sat: held_sat - surplus_sat,
             surplus_sat,
             against_pins_sat,
             parts_sat,
-            cushion_sat: at_stress_sat.min(exposure.sums().stress_sat).saturating_sub(for_htlcs_sat),
+            cushion_sat: stress_sat.max(insured_sat.saturating_sub(held_sat - surplus_sat)),
             is_short: left_sat.is_none(),
             loan: Loan::default(),
         }
     }
 
-    /// For no more fees than are `promised`.
-    pub fn lend(&mut self, exposure: &Exposure, promised_sat: u64) {
+    /// For no more fees than are `promised`, and none of what is `insured`.
+    pub fn lend(&mut self, exposure: &Exposure, promised_sat: u64, insured_sat: u64) {
         let rates = exposure.rates();
         let need_sat = |(_, channel): (_, &Obligations)| {
             let reserved_sat = channel.cost_sat(rates.reserved(), channel.worthwhile(rates.least));
@@ -100,7 +106,7 @@ impl Ledger {
         };
         let coins_sat = self.reserved_sat.saturating_sub(exposure.near().map(need_sat).sum());
         let fees_sat = coins_sat.saturating_sub(exposure.distant().bare_sat()).min(promised_sat);
-        self.loan = Loan { fees_sat, coins_sat };
+        self.loan = Loan { fees_sat: fees_sat.min(self.reserved_sat.saturating_sub(insured_sat)), coins_sat };
     }
 
     /// `None` unless some of the channel's HTLCs may have to be left out of its transactions.

@@ -12,6 +12,7 @@ use crate::resolver::budget::{DELAYED_INPUT_WEIGHT, OVERHEAD_WEIGHT, WHOLE};
 use crate::resolver::case::{Case, Fate};
 use crate::tracker::deadlines::{ABANDONED, PROMPT, last_block};
 use crate::tracker::identify::{Kind, Role};
+use crate::tracker::index::slots;
 
 const _: () = assert!(OVERHEAD_WEIGHT.to_wu() == Prices::OVERHEAD_WU && WHOLE == Prices::WORTHWHILE_PERCENT);
 
@@ -44,10 +45,11 @@ pub(crate) enum Title {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Close {
-    /// Our commitment has so many HTLC outputs, and pays this much itself.
+    /// Our commitment has so many HTLC outputs, and pays this much itself. The peer can still fill the free slots.
     Unconfirmed {
         outputs: usize,
         own_fee_sat: u64,
+        free_slots: usize,
     },
     Confirmed,
 }
@@ -124,7 +126,10 @@ impl Obligations {
             is_overdue: false,
             vout: None,
         });
-        Self::new(Close::Unconfirmed { outputs, own_fee_sat }, htlcs.collect())
+        let offered = listed.iter().filter(|htlc| htlc.direction == Direction::Offered).count();
+        let free_slots =
+            if record.frozen().is_some() { 0 } else { (offered + slots(record)).saturating_sub(outputs) };
+        Self::new(Close::Unconfirmed { outputs, own_fee_sat, free_slots }, htlcs.collect())
     }
 
     /// Of a frozen channel, which no block may ever end if it lacks its funding or is not worth closing at these `prices`.
@@ -190,7 +195,7 @@ impl Obligations {
 
     pub fn close_sat(&self, prices: Prices) -> u64 {
         match self.close {
-            Close::Unconfirmed { outputs, own_fee_sat } => {
+            Close::Unconfirmed { outputs, own_fee_sat, .. } => {
                 prices.close_sat(outputs).saturating_sub(own_fee_sat)
             }
             Close::Confirmed => 0,
@@ -206,11 +211,17 @@ impl Obligations {
         self.close_sat(prices) + prices.claims_sat(htlcs)
     }
 
-    /// Of the close and a claim on every HTLC.
+    pub fn free_slots(&self) -> usize {
+        if let Close::Unconfirmed { free_slots, .. } = self.close { free_slots } else { 0 }
+    }
+
+    /// Of the close with its free slots filled, and a claim on every HTLC.
     pub fn size_vb(&self) -> u64 {
         let unit = Prices::at_sat_vb(1);
-        let close_vb =
-            if let Close::Unconfirmed { outputs, .. } = self.close { unit.close_sat(outputs) } else { 0 };
+        let close_vb = match self.close {
+            Close::Unconfirmed { outputs, free_slots, .. } => unit.close_sat(outputs + free_slots),
+            Close::Confirmed => 0,
+        };
         close_vb + unit.claims_sat(self.htlcs.iter().map(|htlc| (htlc.batch(), u64::MAX)))
     }
 

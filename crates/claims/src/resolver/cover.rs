@@ -24,6 +24,8 @@ const MOST_PROMISED_PERCENT: u64 = 67;
 pub(crate) struct CoverReport {
     was_known: bool,
     next_report: Time,
+    /// The part of the HTLCs' need that the wallet has had room for.
+    insured_sat: u64,
 }
 
 impl CoverReport {
@@ -41,7 +43,39 @@ impl Engine {
             return;
         }
         report.next_report = self.now + REPORT_EVERY;
+        self.insure(0);
         self.command(Command::SetCover(as_of.map(|as_of| self.measure(as_of))));
+    }
+
+    fn idle_channels(&self) -> u64 {
+        let counted = self.forecast.exposure.nodes().values().map(NodeExposure::closes).sum();
+        self.unclosed_channels().saturating_sub(counted)
+    }
+
+    /// The promised closes' part of a wallet from which closes have `paid` so much already.
+    fn promised_sat(&self, idle: u64, held_sat: u64, paid_sat: u64) -> u64 {
+        let (mass_close, prices) =
+            (self.forecast.mass_close, self.forecast.exposure.rates().to_win_insured());
+        let each_sat = prices.close_sat(0).min(Reserve::for_a_promised_close_sat(mass_close));
+        let most_sat = (held_sat + paid_sat) / 100 * MOST_PROMISED_PERCENT;
+        (mass_close.closes(idle) * each_sat).min(most_sat).saturating_sub(paid_sat)
+    }
+
+    /// How much of `supply_sat` insures HTLCs. No replica knows which were admitted, so their need counts as far as
+    /// admission had room for it, and stays while the wallet shrinks. After a restart, the charges show what it held.
+    pub(crate) fn insure(&mut self, supply_sat: u64) -> u64 {
+        let (exposure, idle) = (&self.forecast.exposure, self.idle_channels());
+        let (rates, spent_sat) = (exposure.rates(), self.forecast.charges.total_sat());
+        let held = self.wallet.worth(FeeRate::from_sat_per_kwu(rates.insured.sat_per_kwu), |coin| coin.value);
+        let promised_sat = self.promised_sat(idle, held.to_sat(), 0).min(self.promised_sat(
+            u64::MAX,
+            held.to_sat(),
+            spent_sat,
+        ));
+        let need_sat = exposure.nodes().values().map(|node| node.insured_sat(rates)).sum();
+        let insured_sat = self.forecast.cover.insured_sat.max(held.to_sat() - promised_sat).min(need_sat);
+        self.forecast.cover.insured_sat = insured_sat;
+        in_proportion(supply_sat, insured_sat.min(held.to_sat()), held.to_sat().max(1))
     }
 
     fn measure(&self, as_of: Time) -> WalletMeasure {
@@ -58,13 +92,8 @@ impl Engine {
         });
         // What is offered has left the wallet, and so is needed no longer.
         let (held_sat, paid_sat) = (held.to_sat(), offered.values().map(|own| own.closes_sat).sum::<u64>());
-        let counted = exposure.nodes().values().map(NodeExposure::closes).sum();
-        let (mass_close, idle) = (self.forecast.mass_close, self.unclosed_channels().saturating_sub(counted));
-        let each_sat = prices.close_sat(0).min(Reserve::for_a_promised_close_sat(mass_close));
-        let promised_sat = |idle| {
-            let most_sat = (held_sat + paid_sat) / 100 * MOST_PROMISED_PERCENT;
-            (mass_close.closes(idle) * each_sat).min(most_sat).saturating_sub(paid_sat)
-        };
+        let idle = self.idle_channels();
+        let promised_sat = |idle| self.promised_sat(idle, held_sat, paid_sat);
         let unpaid =
             BTreeMap::from_iter(self.attempts.plan().idle_cost_by_node.iter().map(|(node, cost)| {
                 let unpaid_sat =
@@ -85,12 +114,18 @@ impl Engine {
             // That fee is over a close's own only at rates at which the claim and its sweep cost less again.
             least_htlc_sat: 2 * for_a_coin.to_sat() * 100 / Prices::WORTHWHILE_PERCENT,
             padding_prices: exposure.rates().stress(),
+            slots: if self.forecast.ignores_free_slots { 0 } else { self.channels.index.most_slots() as u16 },
             age_ms: self.now.saturating_sub(as_of).as_millis() as u64,
         };
         let mut needs = BTreeMap::from_iter(exposure.nodes().iter().map(|(node, own)| {
-            let unpaid_sat =
-                own.sums.insured_sat.saturating_sub(offered.get(node).map_or(0, |own| own.htlcs_sat));
-            (*node, NodeNeed { htlcs_sat: unpaid_sat + own.upstream_sat(prices), closes_sat: 0 })
+            let offered_sat = offered.get(node).map_or(0, |own| own.htlcs_sat);
+            (
+                *node,
+                NodeNeed {
+                    htlcs_sat: own.insured_sat(exposure.rates()).saturating_sub(offered_sat),
+                    closes_sat: 0,
+                },
+            )
         }));
         let excess_sat = closes_sat(idle) - promised_sat(idle);
         for (node, own_sat) in unpaid.into_iter().filter(|_| excess_sat > 0) {

@@ -16,6 +16,7 @@ use crate::plan::market::Market;
 use crate::plan::obligations::{Close, Obligations};
 use crate::resolver::budget::less;
 use crate::resolver::case::Case;
+use crate::resolver::claim::Claim;
 use crate::resolver::cover::CoverReport;
 use crate::resolver::reserve::{Reserve, prices_at};
 use crate::resolver::rush::Rush;
@@ -31,6 +32,7 @@ const MOST_STEPS: usize = 30;
 #[derive(Default)]
 pub(crate) struct Forecast {
     pub mass_close: MassClose,
+    pub ignores_free_slots: bool,
     pub exposure: Exposure,
     pub charges: Charges,
     pub ledger: Ledger,
@@ -109,13 +111,18 @@ impl Engine {
         let (record, case) = (self.channels.index.get(id), self.channels.cases.get(&id));
         let (height, late) = (self.tracker.height(), self.tracker.late_htlcs(id));
         let rates = self.forecast.exposure.rates();
-        let obligations = record.map(|record| match case {
+        let mut obligations = record.map(|record| match case {
             Some(case) => Obligations::of_case(record, case, height, rates.going),
             None if record.frozen().is_some() => {
                 Obligations::of_frozen(record, late, height, !self.lacks_funding_output(id), rates.least)
             }
             None => Obligations::of_unspent(record, late),
         });
+        if let Some(Obligations { close: Close::Unconfirmed { free_slots, .. }, .. }) = &mut obligations
+            && self.forecast.ignores_free_slots
+        {
+            *free_slots = 0;
+        }
         let is_closing = case.is_some() || record.is_some_and(|record| record.is_closing());
         self.forecast.is_ledger_outdated |= self.forecast.exposure.set(id, obligations, is_closing);
     }
@@ -140,17 +147,18 @@ impl Engine {
         if !std::mem::take(&mut self.forecast.is_ledger_outdated) {
             return;
         }
-        let held = less(self.wallet.can_pay(market.planning_rate()), self.reserved_for_split());
+        let whole = self.wallet.can_pay(market.planning_rate());
+        let (held, insured_sat) = (less(whole, self.reserved_for_split()), self.insure(whole.to_sat()));
         let Forecast { exposure, charges, ledger, mass_close, .. } = &mut self.forecast;
         exposure.set_height(self.tracker.height());
         let old = std::mem::replace(
             ledger,
-            Ledger::reserve(exposure, charges, held.to_sat(), self.tracker.height()),
+            Ledger::reserve(exposure, charges, [held.to_sat(), insured_sat], self.tracker.height()),
         );
         let closes = mass_close.closes(self.pending.ordered_closes());
         if ledger.surplus_sat < closes * Reserve::COIN_SAT {
             let promised_sat = closes * Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
-            ledger.lend(exposure, promised_sat);
+            ledger.lend(exposure, promised_sat, insured_sat);
         }
         let closing = exposure.closing().map(|(id, _)| id);
         let regrouped = Vec::from_iter(closing.filter(|id| old.rationed(*id) != ledger.rationed(*id)));
@@ -159,7 +167,14 @@ impl Engine {
 
     pub(crate) fn reserved_for_split(&self) -> Amount {
         let prices = self.forecast.exposure.rates().reserved();
-        self.pending.split().map_or(Amount::ZERO, |split| reserved_for_split(split, prices))
+        // One that only closes without HTLCs wait for is paid as they are.
+        let may_be_for_htlcs = |split: &&Claim| {
+            !split.is_rushed || self.forecast.exposure.claiming(self.tracker.height()).next().is_some()
+        };
+        self.pending
+            .split()
+            .filter(may_be_for_htlcs)
+            .map_or(Amount::ZERO, |split| reserved_for_split(split, prices))
     }
 
     /// What the pending claims and HTLCs cost at the going rate.
@@ -220,6 +235,11 @@ impl Engine {
                     .is_none_or(|channel| channel.have_lapsed(self.tracker.height()))
         };
         self.channels.cases.iter().filter(is_dormant).count() as u64
+    }
+
+    /// For tests whose peers add nothing, where the sum kept against padding would hide a fault.
+    pub fn ignore_free_slots(&mut self) {
+        self.forecast.ignores_free_slots = true;
     }
 
     /// In place of the default.

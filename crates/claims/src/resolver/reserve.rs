@@ -19,7 +19,7 @@ impl Reserve {
     pub const COIN_SAT: u64 = 250_000;
     /// The highest at which such a coin pays for a close.
     pub(crate) const COIN_RATE: FeeRate = FeeRate::from_sat_per_vb_u32(540);
-    /// The least cover for HTLCs, which is room for 250 forwards.
+    /// The least cover for HTLCs, which is room for 200 forwards on a few channels.
     pub(crate) const SPARE_COINS: u64 = 100;
     /// Two blocks' worth. A close that must wait for another's change is signed only after a block, and the next may
     /// come at once.

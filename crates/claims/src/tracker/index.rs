@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use channel::{ChannelName, ChannelParams, tx};
+use channel::{ChannelName, ChannelParams, MAX_HTLCS, tx};
 use quorum::Channel;
 use rustc_hash::FxHashMap;
 
@@ -39,12 +39,20 @@ pub(crate) struct Index {
     in_order: BTreeSet<ChannelName>,
     by_funding: BTreeSet<(u64, ChannelName)>,
     by_wake: BTreeSet<(u32, ChannelName)>,
+    by_slots: BTreeSet<(usize, ChannelName)>,
     /// Those whose HTLCs have to be counted again.
     changed: Vec<ChannelName>,
 }
 
 pub(crate) fn params(record: &Channel) -> Option<&Arc<ChannelParams>> {
     record.states().next().map(|state| &state.params)
+}
+
+/// How many HTLCs the peer may have pending.
+pub(crate) fn slots(record: &Channel) -> usize {
+    params(record)
+        .and_then(|params| params.limits)
+        .map_or(MAX_HTLCS / 2, |limits| limits.htlcs_each_way.into())
 }
 
 pub(crate) fn funding(record: &Channel) -> Option<OutPoint> {
@@ -61,6 +69,10 @@ impl Entry {
 impl Index {
     pub fn len(&self) -> usize {
         self.channels.len()
+    }
+
+    pub fn most_slots(&self) -> usize {
+        self.by_slots.last().map_or(0, |(slots, _)| *slots)
     }
 
     pub fn get(&self, id: ChannelName) -> Option<&Arc<Channel>> {
@@ -99,6 +111,7 @@ impl Index {
         self.changed.extend(has_htlcs.then_some(record.id));
         self.in_order.insert(record.id);
         self.by_funding.insert((fingerprint(funding), record.id));
+        self.by_slots.insert((slots(&record), record.id));
         self.channels.insert(
             record.id,
             Entry {
@@ -115,7 +128,9 @@ impl Index {
     pub fn remove(&mut self, id: ChannelName) {
         self.set_wake(id, None);
         self.in_order.remove(&id);
-        if let Some(outpoint) = self.channels.remove(&id).and_then(|entry| funding(&entry.record)) {
+        let Some(Entry { record, .. }) = self.channels.remove(&id) else { return };
+        self.by_slots.remove(&(slots(&record), id));
+        if let Some(outpoint) = funding(&record) {
             self.by_funding.remove(&(fingerprint(outpoint), id));
         }
     }

@@ -93,7 +93,7 @@ fn a_coin_that_a_rise_may_strand_backs_no_forward() {
 #[test]
 fn fees_that_a_neighbour_has_offered_back_no_forward() {
     for (closes, is_admitted) in [(100, false), (40, true)] {
-        let mut world = world_at(50, &[27_000; 100]);
+        let mut world = world_at(50, &[27_000; 100]).without_padding();
         world.insure(MassClose { feerate_sat_vb: 75, ..MassClose::default() });
         let crowd = world.open_many(100);
         world.close(&crowd[..closes], 6);
@@ -213,7 +213,7 @@ fn a_payer_with_the_usual_slots_leaves_room_for_another() {
 
 /// Of 30 forwards of this size that come in a calm, those that are admitted, and those that are won at this rate.
 fn admitted_and_won(coins: usize, sat: u64, sat_vb: u32) -> (usize, usize) {
-    let mut world = world_at(2, &vec![Reserve::COIN_SAT; coins]);
+    let mut world = world_at(2, &vec![Reserve::COIN_SAT; coins]).without_padding();
     let ([incoming, onward], expiry) = ([world.open(), world.open()], world.height() + 40);
     let received = Vec::from_iter((0..30).map(|n| htlc(Received, n, sat, expiry)));
     let is_admitted = |n: &usize| {

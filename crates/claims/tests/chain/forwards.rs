@@ -805,7 +805,7 @@ fn a_peers_own_htlcs_stop_no_forward_onto_its_channel() {
 /// A coin pays for one transaction in each of an HTLC's 18 blocks, and a forward takes two.
 #[test]
 fn one_coin_backs_no_more_forwards_than_it_has_blocks_for() {
-    let mut world = World::with_wallet(&[720_000]);
+    let mut world = World::with_wallet(&[783_000]).without_padding();
     world.set_fees(10, 1);
     world.mine(4);
     let onward = world.open();
@@ -929,16 +929,22 @@ fn tiny_forwards_count_for_their_outputs_in_a_close() {
 
 #[test]
 fn the_recommended_wallet_admits_the_forwards_that_the_manual_promises() {
-    let mut world = World::with_wallet(&vec![Reserve::COIN_SAT; Reserve::recommended(10).coins]);
-    for first in (0..250).step_by(50) {
-        let [incoming, onward] = [world.open(), world.open()];
-        let htlcs = |direction, blocks| {
-            Vec::from_iter((0..50).map(|n| world.htlc(direction, first + n, 500_000, blocks + n)))
+    let admitted = |each: u32, sat: u64| {
+        let mut world = World::with_wallet(&vec![Reserve::COIN_SAT; Reserve::recommended(10).coins]);
+        world.promise_closes(10);
+        let is_made = |first: &u32| {
+            let [incoming, onward] = [world.open_with_slots(), world.open_with_slots()];
+            let htlcs = |direction, blocks| {
+                Vec::from_iter((0..each).map(|n| world.htlc(direction, first + n, sat, blocks + n)))
+            };
+            let (received, offered) = (htlcs(Received, 80), htlcs(Offered, 40));
+            world.carry(incoming, &received).unwrap();
+            world.wait(1_000);
+            cause(world.carry(onward, &offered)).is_none()
         };
-        let (received, offered) = (htlcs(Received, 80), htlcs(Offered, 40));
-        world.carry(incoming, &received).unwrap();
-        assert_eq!(cause(world.carry(onward, &offered)), None, "after {first}");
-    }
+        (0..500).step_by(each as usize).take_while(is_made).count() as u32 * each
+    };
+    assert_eq!([admitted(50, 500_000), admitted(1, 1_000_000), admitted(1, 100_000)], [200, 17, 77]);
 }
 
 /// They fill a channel, are the dearest of their kind, and come at once.
@@ -1003,7 +1009,7 @@ fn forwards_leave_the_wallet_enough_for_the_promised_closes() {
 
 #[test]
 fn a_wallet_that_is_too_small_for_the_promised_closes_still_forwards() {
-    let mut world = World::with_wallet(&[Reserve::COIN_SAT; 4]);
+    let mut world = World::with_wallet(&[272_000; 4]);
     let ids = world.open_many(60);
     world.receive(ids[0], 0..1);
     world.wait(1000);

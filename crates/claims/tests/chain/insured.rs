@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use channel::Direction::{Offered, Received};
-use channel::{ChannelName, Htlc};
+use channel::{ChannelName, Direction, Htlc};
 use policy::{MassClose, Undefended};
 use quorum::replicas;
 use quorumwatch_claims::{htlcs_covered_by, insured_sat_vb};
@@ -40,14 +40,17 @@ struct Admitted {
 }
 
 /// What else happens.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Twist {
-    /// Every payer fills its 50 slots.
+    /// Every payer fills its slots, up to 50.
     Padding,
-    /// Forty idle channels, whose closes are promised, are closed at half the insured rate.
+    /// Forty idle channels, whose closes are promised, are closed at half the insured rate. Fees do not fall for that,
+    /// since the insured rate would fall with them.
     Closes,
-    /// The payments only begin 2 s later, as they do with the others.
-    Pause,
+    /// Otherwise three in ten have one.
+    Outage,
+    /// Admission counts no free slots, as if there were none.
+    Tight,
 }
 
 struct Siege {
@@ -57,15 +60,24 @@ struct Siege {
     insured: u64,
     htlcs: BTreeMap<ChannelName, Vec<Htlc>>,
     admitted: Vec<Admitted>,
-    twist: Option<Twist>,
+    calm: u32,
+    slots: usize,
+    twists: Vec<Twist>,
 }
 
 impl Siege {
     fn draw(seed: u64) -> Self {
-        Self::draw_with(seed, None)
+        let mut dice = ChaCha8Rng::seed_from_u64(!seed);
+        // Free slots leave a wallet room to spare unless they are filled, so most channels have few.
+        let slots = *[2, 3, 5, 8, 15, 50, 483].choose(&mut dice).unwrap();
+        let (slots, first) =
+            if seed.is_multiple_of(2) { (483, (Twist::Tight, 1.0)) } else { (slots, (Twist::Padding, 0.8)) };
+        let twists = [first, (Twist::Closes, 0.15), (Twist::Outage, 0.7)];
+        let twists = twists.into_iter().filter_map(|(twist, odds)| dice.random_bool(odds).then_some(twist));
+        Self::draw_with(seed, slots, &Vec::from_iter(twists))
     }
 
-    fn draw_with(seed: u64, twist: Option<Twist>) -> Self {
+    fn draw_with(seed: u64, slots: usize, twists: &[Twist]) -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let (setting, calm) = (
             *[20, 200, 200, 200, 500].choose(&mut dice).unwrap(),
@@ -77,21 +89,27 @@ impl Siege {
         let spread = *[0, 80].choose(&mut dice).unwrap();
         let coins = (0..count).map(|_| sat / count * dice.random_range(100 - spread..=100 + spread) / 100);
         let mut world = world_at(calm, &Vec::from_iter(coins));
+        if twists.contains(&Twist::Tight) {
+            world = world.without_padding();
+        }
         // With no closes promised, admission gives the whole wallet away.
         let promised = *[0, 0, 10_000].choose(&mut dice).unwrap();
         world.insure(MassClose {
-            channels: if twist == Some(Twist::Closes) { 10_000 } else { promised },
+            channels: if twists.contains(&Twist::Closes) { 10_000 } else { promised },
             feerate_sat_vb: setting,
         });
         if dice.random_bool(0.3) {
             let nodes = NodeSettings { relay_ms: dice.random_range(0..1_000), ..NodeSettings::default() };
             replicas().for_each(|replica| world.chain.set_node(replica, nodes));
         }
-        let htlcs = BTreeMap::from_iter(
-            world.open_many(dice.random_range(2..14)).into_iter().map(|id| (id, Vec::new())),
-        );
+        let ids = (0..dice.random_range(2..14_usize)).map(|_| world.open_limited_to(slots));
+        let (htlcs, twists) = (BTreeMap::from_iter(ids.map(|id| (id, Vec::new()))), twists.to_vec());
         world.wait(1_000);
-        Self { start: world.height(), world, dice, insured, htlcs, admitted: Vec::new(), twist }
+        Self { start: world.height(), world, dice, insured, htlcs, admitted: Vec::new(), calm, slots, twists }
+    }
+
+    fn slots_taken(&self, id: ChannelName, direction: Direction) -> usize {
+        self.htlcs[&id].iter().filter(|htlc| htlc.direction == direction).count()
     }
 
     fn change(&mut self, id: ChannelName, edit: impl FnOnce(&mut Vec<Htlc>)) {
@@ -100,7 +118,7 @@ impl Siege {
         self.world.carry(id, htlcs).unwrap();
     }
 
-    /// A payment to the node, a forward that is paid onward, or one whose payee is silent. Returns whether it is admitted.
+    /// A payment to the node, a forward that is paid onward, or one whose payee is silent. Returns whether it is declined.
     fn offer(&mut self, payment: u32, spread: u32) -> bool {
         let ids = Vec::from_iter(self.htlcs.keys().copied());
         let [incoming, onward] = ids.choose_multiple_array(&mut self.dice).unwrap();
@@ -109,6 +127,10 @@ impl Siege {
             + u64::from(payment);
         let (kind, blocks) = (self.dice.random_range(0..4), CALM_BLOCKS + self.dice.random_range(0..=spread));
         let is_payment = kind < 2;
+        let is_full = |id, direction| self.slots_taken(id, direction) == self.slots;
+        if is_full(incoming, Received) || !is_payment && is_full(onward, Offered) {
+            return false;
+        }
         let received =
             self.world.htlc(Received, payment, sat, if kind == 3 { blocks + DELTA } else { blocks });
         let offered = Htlc { direction: Offered, cltv_expiry: self.start + blocks - 3, ..received };
@@ -120,28 +142,27 @@ impl Siege {
         };
         if cause(self.world.run(question)).is_some() {
             self.change(incoming, |htlcs| _ = htlcs.pop());
-            return false;
+            return true;
         }
         if !is_payment {
             self.change(onward, |htlcs| htlcs.push(offered));
         }
         if kind == 3 {
             self.admitted.push(Admitted { channel: onward, sat, last_block: offered.cltv_expiry + DELTA });
-            return true;
+            return false;
         }
         self.world.save_preimages(incoming, [payment]);
         if !is_payment {
             self.change(onward, |htlcs| _ = htlcs.pop());
         }
         self.admitted.push(Admitted { channel: incoming, sat, last_block: received.cltv_expiry });
-        true
+        false
     }
 
     fn pad(&mut self) {
         for (first, id) in (1_000..).step_by(50).zip(Vec::from_iter(self.htlcs.keys().copied())) {
-            let taken = self.htlcs[&id].iter().filter(|htlc| htlc.direction == Received).count() as u32;
-            let more =
-                Vec::from_iter((taken..50).map(|slot| self.world.htlc(Received, first + slot, 400, 500)));
+            let free = self.slots_taken(id, Received) as u32..self.slots.min(50) as u32;
+            let more = Vec::from_iter(free.map(|slot| self.world.htlc(Received, first + slot, 400, 500)));
             self.change(id, |htlcs| htlcs.extend(more));
         }
     }
@@ -162,11 +183,14 @@ impl Siege {
     /// The wallet is filled to its limit, every peer falls silent, and fees rise. Returns how many HTLCs are worth their
     /// fee, and those of them that are lost.
     fn play(mut self) -> (usize, Vec<u64>) {
-        let idle = self.world.open_many(if self.twist == Some(Twist::Closes) { 40 } else { 0 });
-        self.world.wait(if self.twist.is_some() { 2_000 } else { 0 });
+        let has_closes = self.twists.contains(&Twist::Closes);
+        let idle = Vec::from_iter(
+            (0..if has_closes { 40 } else { 0 }).map(|_| self.world.open_limited_to(self.slots)),
+        );
+        self.world.wait(if self.twists.is_empty() { 0 } else { 2_000 });
         let (spread, mut declined) = (*[0, 2, 8].choose(&mut self.dice).unwrap(), 0);
         for payment in 0..60 {
-            declined += u32::from(!self.offer(payment, spread));
+            declined += u32::from(self.offer(payment, spread));
             if declined == 3 {
                 break;
             }
@@ -174,25 +198,25 @@ impl Siege {
         let top = self.insured * [100, 100, 100, 90, 60].choose(&mut self.dice).unwrap() / 100;
         let rises = [self.dice.random_range(0..6), self.dice.random_range(0..14)];
         // From the third block, to when the first HTLC has so many left.
-        let outage = self.dice.random_bool(0.3).then(|| 2..CALM_BLOCKS - self.dice.random_range(2..6));
+        let has_outage = self.dice.random_bool(0.3) || self.twists.contains(&Twist::Outage);
+        let outage = has_outage.then(|| 2..CALM_BLOCKS - self.dice.random_range(2..6));
         if std::env::var_os("TRACE").is_some() {
             println!("{top} sat/vB from blocks {rises:?}, outage {outage:?}, {:?}", self.admitted);
         }
-        match self.twist {
-            Some(Twist::Padding) => self.pad(),
-            Some(Twist::Closes) => {
-                self.world.set_fees((self.insured / 2) as u32, 1);
-                self.world.wait(2_000);
-                self.world.close(&idle, 6);
-                self.world.mine_slowly_to(self.start + 10);
-            }
-            Some(Twist::Pause) | None => {}
+        if self.twists.contains(&Twist::Padding) {
+            self.pad();
+        }
+        if has_closes {
+            self.world.set_fees(self.calm.max(self.insured as u32 / 2), 1);
+            self.world.wait(2_000);
+            self.world.close(&idle, 6);
+            self.world.mine_slowly_to(self.start + 10);
         }
         let mut pending = std::mem::take(&mut self.admitted);
         pending.retain(|htlc| self.is_worth_its_fee(htlc, top));
         let (worthwhile, mut lost) = (pending.len(), Vec::new());
         for block in self.world.height() - self.start.. {
-            if self.twist == Some(Twist::Closes) {
+            if has_closes {
                 self.world.set_fees(top as u32, 1);
             } else if rises.contains(&block) {
                 let sat_vb = if block >= rises[1] || rises[0] > rises[1] { top } else { top * 2 / 3 };
@@ -227,32 +251,56 @@ fn no_admitted_htlc_is_lost_at_or_under_the_insured_rate() {
 /// A close that only our balance pays for took its full premium, and left the claims crumbs.
 #[test]
 fn premiums_shrink_for_a_close_that_has_no_reservation_too() {
-    assert_eq!(Siege::draw(961).play(), (2, vec![]));
+    assert_eq!(Siege::draw_with(961, 483, &[Twist::Tight]).play(), (2, vec![]));
 }
 
 #[test]
 fn a_claim_by_preimage_whose_coin_was_taken_is_not_given_up_as_pinned_in_its_last_block() {
-    assert_eq!(Siege::draw(50_174).play(), (10, vec![]));
+    assert_eq!(Siege::draw_with(50_174, 483, &[Twist::Tight]).play(), (8, vec![]));
 }
 
 #[test]
 fn the_premiums_of_the_last_blocks_leave_every_admitted_htlc_a_coin() {
-    let lost = Siege::draw_with(2_092, Some(Twist::Pause)).play().1.len();
-    open_bug::expect_failure!("last-premiums-leave-crumbs", lost, right: 0, today: 1);
+    assert_eq!(lost_with(3, Twist::Outage, [2_092]), 0);
+    assert_eq!(lost_with(483, Twist::Tight, [10_738, 11_133, 11_146, 13_097, 31_204, 32_610, 52_938]), 0);
 }
 
-fn lost_with(twist: Twist, seeds: [u64; 2]) -> usize {
-    seeds.into_iter().map(|seed| Siege::draw_with(seed, Some(twist)).play().1.len()).sum()
+#[test]
+fn two_replicas_do_not_borrow_the_same_coin() {
+    assert_eq!(lost_with(483, Twist::Tight, [32_959]), 0);
+}
+
+#[test]
+fn a_close_that_can_wait_leaves_the_coin_that_a_last_claim_will_need() {
+    assert_eq!(lost_with(483, Twist::Tight, [52_558]), 0);
+}
+
+#[test]
+fn a_claim_that_cannot_pay_for_its_coins_gives_them_up() {
+    assert_eq!(lost_with(483, Twist::Tight, [20_932]), 0);
+}
+
+#[test]
+fn the_splits_for_ordered_closes_leave_the_insurance_too() {
+    for seed in [300_037, 300_098, 300_446] {
+        assert_eq!(Siege::draw(seed).play(), (1, vec![]), "{seed}");
+    }
+}
+
+fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
+    let played = seeds.map(|seed| Siege::draw_with(seed, slots, &[twist]).play());
+    assert!(played.iter().any(|(worthwhile, _)| *worthwhile > 0));
+    played.iter().map(|(_, lost)| lost.len()).sum()
 }
 
 #[test]
 fn an_htlc_that_is_worth_its_padded_close_is_won_though_every_payer_pads() {
-    open_bug::expect_failure!("padding-empties-the-wallet", lost_with(Twist::Padding, [5, 9]), right: 0, today: 1..);
+    assert_eq!([50, 483].map(|slots| lost_with(slots, Twist::Padding, [5, 9])), [0; 2]);
 }
 
 #[test]
 fn promised_closes_leave_a_small_wallet_what_its_htlcs_are_insured_with() {
-    open_bug::expect_failure!("ordered-closes-spend-the-insurance", lost_with(Twist::Closes, [0, 2]), right: 0, today: 1..);
+    assert_eq!([3, 483].map(|slots| lost_with(slots, Twist::Closes, [0, 2])), [0; 2]);
 }
 
 #[test]
@@ -260,9 +308,9 @@ fn promised_closes_leave_a_small_wallet_what_its_htlcs_are_insured_with() {
 fn the_same_over_many_insured_sieges() {
     let is_lost = |seed: &u64| {
         let siege = Siege::draw(*seed);
-        let insured = siege.insured;
+        let drawn = format!("insured at {}, {} slots, {:?}", siege.insured, siege.slots, siege.twists);
         let (worthwhile, lost) = siege.play();
-        println!("seed {seed} lost {lost:?} of {worthwhile}, insured at {insured}");
+        println!("seed {seed} lost {lost:?} of {worthwhile}, {drawn}");
         !lost.is_empty()
     };
     assert_eq!(Vec::from_iter(seeds().filter(is_lost)), [0; 0]);
@@ -270,7 +318,7 @@ fn the_same_over_many_insured_sieges() {
 
 #[test]
 fn a_payment_is_declined_once_the_wallet_is_full_and_its_preimage_is_saved_all_the_same() {
-    let mut world = world_at(2, &[250_000; 4]);
+    let mut world = world_at(2, &[250_000; 4]).without_padding();
     let (id, mut htlcs) = (world.open(), Vec::new());
     let refusal = (0..30).find_map(|payment| {
         htlcs.push(world.htlc(Received, payment, 300_000, 100));
@@ -280,7 +328,7 @@ fn a_payment_is_declined_once_the_wallet_is_full_and_its_preimage_is_saved_all_t
         world.wait(3_000);
         refusal
     });
-    // At 230 sat/vB the close and the transaction take 132,000 sat, and each HTLC 48,000. A quarter is left to other payers.
+    // At 250 sat/vB the close and the transaction take 143,000 sat, and each HTLC 52,000. A quarter is left to other payers.
     assert!(is_short(refusal) && (10..=17).contains(&htlcs.len()), "{refusal:?} for {}", htlcs.len());
     assert!(htlcs_covered_by(&world.status(0)) >= 200);
     world.carry(id, &[]).unwrap();
@@ -290,7 +338,7 @@ fn a_payment_is_declined_once_the_wallet_is_full_and_its_preimage_is_saved_all_t
 
 #[test]
 fn payments_that_are_asked_about_at_once_are_not_given_the_same_room() {
-    let mut world = world_at(2, &[250_000; 4]);
+    let mut world = world_at(2, &[272_000; 4]).without_padding();
     world.promise_closes(0);
     world.wait(1_000);
     let ask = |payment| world.submit(Operation::MaySettle(vec![world.htlc(Received, payment, 300_000, 100)]));
@@ -314,7 +362,7 @@ fn a_payment_needs_blocks_for_its_close_and_its_claim_but_no_hash_of_its_own() {
 #[test]
 fn status_names_the_rate_up_to_which_the_pending_htlcs_are_won() {
     let won_at = |percent: u64| {
-        let mut world = world_at(2, &[250_000; 3]);
+        let mut world = world_at(2, &[250_000; 3]).without_padding();
         let debts = Debts::new(&mut world, 6, 2_000_000, 25);
         world.mine(3);
         let covered = htlcs_covered_by(&world.status(0));
@@ -323,4 +371,16 @@ fn status_names_the_rate_up_to_which_the_pending_htlcs_are_won() {
         debts.won(&mut world)
     };
     assert!(won_at(100) == 6 && won_at(135) < 6);
+}
+
+#[test]
+fn status_and_the_recommended_wallet_count_free_slots() {
+    let mut world = world_at(2, &[250_000; 3]);
+    let id = world.open_limited_to(50);
+    world.carry(id, &[world.htlc(Received, 0, 2_000_000, 100)]).unwrap();
+    world.save_preimages(id, [0]);
+    world.wait(2_000);
+    let (status, full_vb) = (world.status(0), CLOSE_VB + 50 * OUTPUT_VB + 278);
+    assert!(status.htlc_cover_sat.abs_diff(full_vb * 250) < 2_000, "{}", status.htlc_cover_sat);
+    assert_eq!(htlcs_covered_by(&status), 750_000 / (full_vb * 5 / 4 + 3 * 68));
 }

@@ -116,7 +116,7 @@ fn admits_a_flood(world: &mut World) -> bool {
 #[test]
 fn a_dropped_withdrawals_coins_back_forwards_once_it_can_no_longer_confirm() {
     for is_dropped_first in [true, false] {
-        let mut world = world_that_will_keep(101);
+        let mut world = world_that_will_keep(101).without_padding();
         replicas().for_each(|replica| world.chain.set_node(replica, NodeSettings::default()));
         world.open();
         world.set_fees(50, 1);
@@ -138,7 +138,7 @@ fn a_dropped_withdrawals_coins_back_forwards_once_it_can_no_longer_confirm() {
 #[test]
 fn coins_that_are_being_withdrawn_back_no_forward() {
     for restarts in [false, true] {
-        let mut world = world_that_will_keep(101);
+        let mut world = world_that_will_keep(101).without_padding();
         world.open();
         world.set_fees(50, 1);
         world.wait(2_000);

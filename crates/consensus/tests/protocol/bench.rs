@@ -154,6 +154,7 @@ const COVER: Cover = Cover {
     htlcs_sat: 0,
     prices: policy::Prices::at_sat_vb(0),
     least_htlc_sat: 0,
+    slots: 0,
     padding_prices: policy::Prices::at_sat_vb(0),
     age_ms: 0,
 };

@@ -104,7 +104,8 @@ impl Bursts {
         };
         let others = self.links.iter().filter(|(other, _)| **other != link);
         let others_sat: u64 = others.map(|(_, it)| cover.cost_of_forwards(it.amounts_sat(false))).sum();
-        let room_sat = if own(true).count() > MANY { cover.cost_of_forwards(own(true)) / 4 } else { 0 };
+        let room_sat =
+            if own(true).count() > MANY { cover.unpadded().cost_of_forwards(own(true)) / 4 } else { 0 };
         let wanted_sat = cover.wanted_sat(others_sat + cover.cost_of_forwards(own(false)) + room_sat);
         let is_too_small = sat < cover.least_htlc_sat;
         (is_too_small || wanted_sat > cover.held_sat).then_some(wanted_sat)

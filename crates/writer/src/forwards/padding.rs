@@ -46,11 +46,10 @@ impl Padding {
         FxHashSet::from_iter(channels.flatten()).into_iter().map(|channel| &self.commitments[channel])
     }
 
-    /// What the other outputs add to the closes that these would take. No close pays more for them than it saves.
-    pub fn cost_beside(&self, htlcs: &[Htlc], output_sat: u64) -> u64 {
-        let others: usize =
-            self.sources_of(htlcs).map(|ours| ours.htlcs.len().saturating_sub(htlcs.len())).sum();
-        (others as u64 * output_sat).min(htlcs.iter().map(Htlc::amount_sat).sum())
+    /// On how many channels they came in, at most.
+    pub fn count_sources(&self, forwards: &[Htlc]) -> usize {
+        let is_unknown = |forward: &&Htlc| !self.received.contains_key(&prefix(&forward.payment_hash));
+        self.sources_of(forwards).count() + forwards.iter().filter(is_unknown).count()
     }
 
     /// Whether the commitment that `forward` came in on would cost more than it and half our balance can pay.

@@ -27,8 +27,15 @@ pub fn without_anchors(commitment: &Transaction) -> u64 {
 
 impl World {
     pub fn open(&mut self) -> ChannelName {
+        self.open_limited_to(channel::MAX_HTLCS / 2)
+    }
+
+    /// With all of BOLT 2's, it has no limits of its own.
+    pub fn open_limited_to(&mut self, slots: usize) -> ChannelName {
         let id = self.node.channel(channel::ChannelId(self.remotes.len() as u64 + 1));
-        self.open_with(Peer::named(id.id.0, id, self.signer().basepoints(id), id.id.0.is_multiple_of(2)))
+        let peer = Peer::named(id.id.0, id, self.signer().basepoints(id), id.id.0.is_multiple_of(2));
+        let limits = channel::ChannelLimits { htlcs_each_way: slots as u16, ..channel::ChannelLimits::USUAL };
+        self.open_with(if slots < channel::MAX_HTLCS / 2 { peer.limited_to(limits) } else { peer })
     }
 
     pub fn open_with(&mut self, peer: Peer) -> ChannelName {

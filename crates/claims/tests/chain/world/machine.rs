@@ -27,6 +27,7 @@ pub struct Disk {
 }
 
 pub struct Machine {
+    pub ignores_free_slots: bool,
     pub index: u8,
     pub signer: Arc<Signer>,
     pub siblings: Vec<(bitcoin::ScriptBuf, Option<bitcoin::ScriptBuf>)>,
@@ -103,6 +104,7 @@ impl Machine {
             flush_time: Duration::ZERO,
             flushes: VecDeque::new(),
             late_reports: Vec::new(),
+            ignores_free_slots: false,
         }
     }
 
@@ -111,6 +113,9 @@ impl Machine {
         self.late_reports.clear();
         let mut engine = Engine::new(self.index, &self.signer, now);
         engine.set_siblings(self.siblings.clone());
+        if self.ignores_free_slots {
+            engine.ignore_free_slots();
+        }
         self.disk.image.channels.values().for_each(|record| engine.changed(record.clone()));
         let (signer, image) = (self.signer.clone(), self.disk.image.clone());
         let date = quorum::Date::after_start(now);

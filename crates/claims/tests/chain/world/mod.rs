@@ -65,10 +65,10 @@ impl World {
         Self::with_wallet(&[Reserve::COIN_SAT; 60])
     }
 
-    /// It insures only 75 sat/vB. Each coin is so much larger that it wins at that rate what this sum would pay for.
+    /// It insures only 75 sat/vB, and no padding. Each coin is so much larger that it wins at that rate what this sum would pay for.
     pub fn insuring_least(coins_sat: &[u64]) -> Self {
         let coins = Vec::from_iter(coins_sat.iter().map(|sat| sat * Prices::TO_WIN_PERCENT / 100 + 2_000));
-        let mut world = Self::on(Chain::without_script_checks(), &coins);
+        let mut world = Self::on(Chain::without_script_checks(), &coins).without_padding();
         world.insure(MassClose { feerate_sat_vb: MassClose::LEAST_INSURED_SAT_VB, ..MassClose::default() });
         world.wait(1_000);
         world
@@ -165,6 +165,14 @@ impl World {
     pub fn insure(&mut self, mass_close: MassClose) {
         let engines = self.machines.iter_mut().filter_map(|machine| Some(&mut machine.running.as_mut()?.1));
         engines.for_each(|engine| engine.set_mass_close(mass_close));
+    }
+
+    /// Admission keeps nothing against padding, so a wallet at its limit has nothing to spare.
+    pub fn without_padding(mut self) -> Self {
+        self.machines.iter_mut().for_each(|machine| machine.ignores_free_slots = true);
+        let engines = self.machines.iter_mut().filter_map(|machine| Some(&mut machine.running.as_mut()?.1));
+        engines.for_each(|engine| engine.ignore_free_slots());
+        self
     }
 
     pub fn kill(&mut self, index: u8) {

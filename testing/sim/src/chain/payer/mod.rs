@@ -43,6 +43,8 @@ impl World {
         self.chain = Some(OnChain::with_wallet(plan, self.signer.fee_script(), COINS, COIN_SAT));
         // At the usual rate it would decline the floods whole, and no trick would be put to the chain.
         self.on_chain().mass_close.feerate_sat_vb = policy::MassClose::LEAST_INSURED_SAT_VB;
+        // A wallet that also covered their channels' 483 slots would pay for every flood, admitted or not.
+        self.on_chain().ignores_free_slots = true;
         (self.plan.weather, self.plan.clocks_drift, self.plan.tick) = (Weather::CALM, false, ms(20));
         self.start_all();
         self.form_cluster();
