@@ -121,7 +121,7 @@ The sum follows the insured rate down, as admission does: an HTLC that came at 3
 ### The sieges again
 
 Free slots leave a wallet so much to spare that the old sieges would pass for that reason. So half of them now count no free slots, and in the other half channels have 2 to 483 slots, which payers mostly fill. Eight in ten have an outage, and 15% have forty ordered closes.
-
+Of 1254 fresh ones, from seeds 400000 and 410000 on, **two lost HTLCs**, both after an outage that left two blocks. Their wallets had the sum but [too few coins](bugs/large-coin-serves-one-last-claim.md), so the aim of no loss is still missed.
 
 ### The cost to updates
 

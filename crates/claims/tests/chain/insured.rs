@@ -287,6 +287,12 @@ fn the_splits_for_ordered_closes_leave_the_insurance_too() {
     }
 }
 
+#[test]
+fn two_blocks_are_enough_for_a_wallet_whose_sum_is_in_few_coins() {
+    let lost: usize = [410_275, 410_457].map(|seed| Siege::draw(seed).play().1.len()).iter().sum();
+    open_bug::expect_failure!("large-coin-serves-one-last-claim", lost, right: 0, today: 1..);
+}
+
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
     let played = seeds.map(|seed| Siege::draw_with(seed, slots, &[twist]).play());
     assert!(played.iter().any(|(worthwhile, _)| *worthwhile > 0));
