@@ -61,3 +61,22 @@ fn the_newest_values_are_exported_and_no_store_changes() {
     let mut left = fs::read_dir(site.folder.path()).unwrap().map(|entry| entry.unwrap().file_name());
     assert!(!left.any(|name| name.to_string_lossy().starts_with("out")));
 }
+
+#[test]
+fn so_are_those_that_a_checkpoint_has_moved_to_files() {
+    let site = Site::start();
+    let (writer, data) = (site.writer(), site.cluster.bundle(Member::Replica(0)).join("data"));
+    let put = |id, bytes: &[u8]| decided(|| writer.put_value(ValueId(id), bytes.into()).wait()).unwrap();
+    put(1, b"early");
+    wait_until("a checkpoint", || {
+        (0..16).for_each(|_| put(2, &[7; client::MAX_VALUE_BYTES]));
+        let mut files = fs::read_dir(data.join("values")).into_iter().flatten().flatten();
+        // The second is written only once the first is recorded.
+        files.any(|file| file.file_name().to_string_lossy().as_ref() > "values-000000001")
+    });
+    (0..5).for_each(|replica| site.cluster.apply(&Op::Kill { replica }).unwrap());
+    let before = stamps(&data);
+    site.run("export-values out --store cluster/replica0/data").output();
+    assert_eq!(fs::read(site.folder.path().join("out/1")).unwrap(), b"early");
+    assert_eq!(stamps(&data), before);
+}
