@@ -381,3 +381,24 @@ fn a_blind_climb_leaves_the_budget_for_outbidding_a_pin() {
     world.mine(1);
     assert!(is_taken(&world, target.outpoint));
 }
+
+/// They are large enough to climb to 1,000 sat/vB, and the pin takes nearly all of the channel's 0.8%.
+#[test]
+fn the_top_of_a_blind_climb_leaves_that_budget_too() {
+    let mut world = rival::world();
+    replicas().for_each(|replica| world.chain.set_node(replica, node(0, 0, false)));
+    world.set_fees(200, 1);
+    let target = closed(&mut world, Close::Revoked, channel::Direction::Offered, &[5_000_000]).targets[0];
+    for _ in 0..2 {
+        world.wait(8_000);
+        world.mine(1);
+    }
+    let evictor = rival::claim(&mut world, &[target], 400_000, 1);
+    let pin = rival::claim(&mut world, &[target], 780_000, 2_200);
+    for transaction in [evictor.clone(), rival::withdrawal(&evictor, 401_000), pin] {
+        world.chain.broadcast(&[transaction]).unwrap();
+    }
+    world.wait(8_000);
+    world.mine(1);
+    assert!(is_taken(&world, target.outpoint));
+}
