@@ -347,7 +347,7 @@ impl Engine {
 
     /// What is to be sent, once a majority round has cleared it. With `None` the attempt has ended.
     fn judge(&mut self, claim: &Arc<Claim>, sighting: &Sighting, market: &Market) -> Option<Draft> {
-        let mut draft = self.take_sighting(claim, sighting, market)?;
+        let mut draft = self.take_sighting(claim, sighting, market)?.with_means_for_descendants(sighting);
         self.record_spends(claim, sighting, &draft, market);
         self.pending.current(claim)?;
         if self.replaces_batch(claim, sighting, &draft) || self.replaces_split(claim, sighting, &draft) {

@@ -13,7 +13,8 @@ use crate::broadcaster::survey::{Sighting, Standing};
 use crate::plan::bidding::{Bid, Offer};
 use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at, scaled};
 use crate::resolver::budget::less;
-use crate::resolver::claim::Claim;
+use crate::resolver::claim::{Claim, Recipe};
+use crate::resolver::wallet::MIN_CHANGE;
 
 /// One way to get a claim mined.
 #[derive(Clone, Debug)]
@@ -100,6 +101,20 @@ impl Draft {
     /// For a part that has to replace our transaction on the whole, which may take more than the part brings.
     pub fn outbidding_our_own(self) -> Self {
         Self { standing: Standing { paid: None, ..self.standing }, is_outbidding: true, ..self }
+    }
+
+    /// After a reorg, what spent a split's pieces hangs on it. That is all ours, so its fees are no part of the budget.
+    pub fn with_means_for_descendants(mut self, sighting: &Sighting) -> Self {
+        let Recipe::Split { coins, pieces } = &self.priced.recipe else { return self };
+        let own = sighting.spends.iter().map(|spend| spend.fee).sum();
+        let change = coins.iter().map(|coin| coin.value).sum::<Amount>() - pieces.iter().copied().sum();
+        let unused = less(change, MIN_CHANGE + self.priced.own_means);
+        let more = less(self.standing.conflicts, own).min(unused);
+        if more > Amount::ZERO && !sighting.is_contested() {
+            Arc::make_mut(&mut self.priced).own_means += more;
+            self.bid.limit += more;
+        }
+        self
     }
 
     pub fn copying(self, payment: Payment) -> Self {

@@ -207,8 +207,9 @@ impl Engine {
 
         self.attempts.ran_short |= is_short && funded && self.wallet.spent_in_mempool().next().is_some();
         let allowed = allowed(grant, coins.len());
-        let within =
-            |most: Amount| draft.offer(market, (coins.len(), means(claim, &coins).min(most)), refusals);
+        let within = |most: Amount| {
+            draft.offer(market, (coins.len(), means(&draft.priced, &coins).min(most)), refusals)
+        };
         // A little is kept for replacements, which announce the claim again or drop HTLCs from it after a rise.
         let is_in_vain = |offer: &Offer| match offer {
             Offer::Pay(_) => false,
@@ -230,7 +231,7 @@ impl Engine {
                 entry.progress.enter(State::Sending);
                 let returns =
                     draft.evicted_fee.is_some() || entry.since.is_some() && draft.standing.paid.is_none();
-                let most = means(claim, &coins).min(draft.bid.limit).min(allowed);
+                let most = means(&draft.priced, &coins).min(draft.bid.limit).min(allowed);
                 let fee = if returns { varied(fee, most, draft.evicted_fee, height) } else { fee };
                 if draws_on_wallet {
                     grant.extend(

@@ -109,3 +109,28 @@ fn replicas_that_skip_blocks_keep_their_coins_until_the_scan() {
     world.wait(3000);
     assert_eq!(wallet(&world, 0), Some(7 * COIN));
 }
+
+/// The reorg returns the split with the closes' children hanging on it, at a rate that blocks no longer take.
+#[test]
+fn a_split_that_closes_wait_for_pays_for_what_hangs_on_an_undone_one() {
+    let mut world = World::with_wallet(&[200 * COIN]);
+    let ids = world.open_many(4);
+    world.set_fees(2, 1);
+    world.wait(1000);
+    world.mine(1);
+    world.set_fees(15, 1);
+    world.close(&ids, 6);
+    world.wait(1000);
+    world.mine(1);
+    assert!(ids.iter().all(|id| world.is_closed(*id)));
+    let hint = hint_of(&mut world, 0);
+    replicas().for_each(|replica| start_unscanned(&mut world, replica, &hint));
+    world.wait(1000);
+    world.chain.reorg(2).unwrap();
+    let blocks = (1..=20).find(|_| {
+        world.wait(10_000);
+        world.mine(1);
+        ids.iter().all(|id| world.is_closed(*id))
+    });
+    assert_eq!(blocks, Some(2), "one for the split, and one for the closes");
+}
