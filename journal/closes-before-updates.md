@@ -55,7 +55,7 @@ One sum for all distant HTLCs would let a small near one take the last money fro
 ## What is left
 
 Fewer updates are saved at the height of such a surge. While the closes go out, 0.6.0 saved 1,000 to 1,800 a second and closed nothing. The last build saves 80 to 630, though its waits are shorter: 10 to 13 s at the median against 12 to 16, and 25 to 28 s at the p99 against 38. One run in three still has a freeze of over 2 s.
-With all five replicas on one core, [a mass close got later](bugs/plans-starve-closes.md). All these runs also had a [limit on the closes that are out](room-in-blocks.md), which is gone.
+All these runs also had a [limit on the closes that are out](room-in-blocks.md), which is gone.
 A short wallet with tens of thousands of channels whose HTLCs are all within 162 blocks still has them visited before a plan.
 
 ## At f43736e8
@@ -67,4 +67,34 @@ Five runs of each, on a 32-core machine that ran nothing else.
 | 3,000 updates a second over 40,000 channels, a pause of 30 s, two kills, and fees that rise from 50 to 80 sat/vB | 10,000 in 6 blocks, each time | 60 in 2 blocks | 0.73 to 0.85 | a p99 of 7.6 to 8.3 ms |
 | The surge of 1,000 nodes | 1,000 in 2 blocks, each time | 50 in 2 blocks | 0.88, 0.90, 0.97, **2.05, 2.46** | 190 to 540 a second at its peak, and one node stalls in each |
 
-With five replicas on one core, the same code for claims confirmed 10,000, 8,672 and 8,784 closes in seven blocks. So the cap on closes was not what made [that scene](bugs/plans-starve-closes.md) worse than in 0.6.0.
+With five replicas on one core, the same code for claims confirmed 10,000, 8,672 and 8,784 closes in seven blocks. So the cap on closes was not what made [that scene](bugs/plans-starve-closes.md) late.
+
+## Five replicas on one core
+
+The scene has 10,000 closes amid 300 updates a second. A profile of its 28 s showed no single culprit:
+
+| threads | share of the core | of which |
+| --- | --- | --- |
+| watchers | 26% | plans 8, following blocks and records 8, drawing up what to watch 2 |
+| workers | 21% | nearly all for updates |
+| calls to the node, and claims' signatures | 16% | signing 7 |
+| peers, and nodes' sockets | 22% | |
+| identifying confirmed closes | 6% | |
+
+Each watcher was ready to run nearly all the time, and got 4 to 5% of the core, as one thread among thirty. After a block it sent little for up to 4 s. Updates meanwhile waited only 19 ms at the median.
+
+These runs were on a crowded host, whose cores' speed varied more than the builds'. Blocks 4 s apart make the scene harder.
+
+| build | blocks apart | blocks that the closes took | fees over the least | p99 of updates |
+| --- | --- | --- | --- | --- |
+| before | 5 s | 6, and 5 | 1.26, 1.23 | 0.4, 0.2 s |
+| 0.6.0, and beside it the build before | 4 s | 7, and 7 | 1.28, 1.28 | 3.4, 2.6 s |
+| before | 4 s | 5, and only 7,407 in 7 | 1.22, 1.40 | 0.3, 3.9 s |
+| beside those: first bids go first, and updates give way while 1,000 closes are unsent | 4 s | 6, and 6 | 1.25, 1.26 | 10.6, 12.0 s |
+| **they give way only while the closes do not fill a block** | 4 s | 6 | 1.24 | 9.3 s |
+| **the same** | 5 s | 5 | 1.28 | 3.9 s |
+
+Updates pay for it: on such a core they wait for seconds, also in a run where the closes would have been in time anyway.
+The order of bids was measured by itself only on the virtual clock. There slow replicas had 1,180 later closes out after 5 s, in place of 123.
+
+We had taken the scene for a regression from 0.6.0. Side by side, one run of each showed none. The higher fees need no cause of their own, since a close's premium grows with each block that it waits, and the same build paid 1.22 and 1.40.

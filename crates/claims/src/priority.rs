@@ -2,6 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use bitcoin::Weight;
+
 use crate::engine::Engine;
 
 /// Each has places for tasks of its own, so none waits for a task of a later one to end.
@@ -36,6 +38,12 @@ impl<T> IndexMut<Priority> for ByPriority<T> {
 }
 
 impl Engine {
+    /// Whether only the replicas' own speed keeps a mass close from filling the next block. Updates then give way on a full machine.
+    pub fn is_behind_with_closes(&self) -> bool {
+        let (plan, block) = (self.attempts.plan(), Weight::MAX_BLOCK.to_wu());
+        plan.out_wu < block && plan.unsent_wu > block / 3 && self.is_able_to_send()
+    }
+
     /// Whether what may be a cheat is on the way to its first penalty. Bulk work waits meanwhile, since it shares the
     /// node and the cores. A step counts only until it first fails, so no peer or node can make that wait last.
     pub(crate) fn is_answering_cheats(&mut self) -> bool {

@@ -1,7 +1,8 @@
-//! Updates' signatures give way while the thread that reads the nodes is behind.
+//! Updates' signatures give way while the thread that reads the nodes is behind, or the watcher is with a mass close.
 //!
 //! A node's closes and pings stand in its socket until that thread comes round. With only its fair share of a full
 //! core, a round of a thousand sockets takes so long that the nodes hang up, and their handshakes take the rest.
+//! The watcher's thread gets no more than such a share either, and every close passes through it several times.
 
 use std::{
     io,
@@ -32,11 +33,24 @@ struct Pace {
     next_look: Instant,
     behind_until: Instant,
     is_crowded: bool,
+    closes_wait_until: Instant,
 }
 
 impl Pace {
+    fn new(now: Instant) -> Self {
+        Self { next_look: now + HOLD, behind_until: now, is_crowded: false, closes_wait_until: now }
+    }
+
     fn is_behind(&self, now: Instant) -> bool {
-        self.is_crowded && (now < self.behind_until || now > self.next_look + LONG_ROUND)
+        now < self.closes_wait_until
+            || self.is_crowded && (now < self.behind_until || now > self.next_look + LONG_ROUND)
+    }
+
+    /// The next round may be as long.
+    fn closes_waited(&mut self, began: Instant, now: Instant) {
+        if now > began + LONG_ROUND {
+            self.closes_wait_until = now + HOLD.max(now - began);
+        }
     }
 
     fn look(&mut self, now: Instant, connections: usize) {
@@ -51,11 +65,12 @@ impl RightOfWay {
     pub fn new(workers: usize) -> io::Result<Self> {
         let low = ThreadPoolBuilder::new().num_threads(workers).thread_name(|_| "late-worker".to_owned());
         let low = low.start_handler(|_| lower_priority()).build().map_err(io::Error::other)?;
-        let now = Instant::now();
-        Ok(Self {
-            pace: Mutex::new(Pace { next_look: now + HOLD, behind_until: now, is_crowded: false }),
-            low,
-        })
+        Ok(Self { pace: Mutex::new(Pace::new(Instant::now())), low })
+    }
+
+    /// After each round of the watcher that leaves a mass of closes unsent.
+    pub fn closes_waited_since(&self, began: Instant) {
+        self.pace.lock().closes_waited(began, Instant::now());
     }
 
     /// To be run on the thread that reads the nodes, where it waits for its turn like any socket.
@@ -81,15 +96,24 @@ mod tests {
     #[test]
     fn a_long_round_counts_while_it_lasts_and_for_a_second_after() {
         let began = Instant::now();
-        let (mut pace, at) = (Pace { next_look: began, behind_until: began, is_crowded: false }, |ms| {
-            began + Duration::from_millis(ms)
-        });
+        let (mut pace, at) =
+            (Pace { next_look: began, ..Pace::new(began) }, |ms| began + Duration::from_millis(ms));
         pace.look(at(90), CROWD);
         assert_eq!([200, 300].map(|ms| pace.is_behind(at(ms))), [false, true]);
         (400..1_500).step_by(50).for_each(|ms| pace.look(at(ms), CROWD));
         assert_eq!([1_350, 1_450].map(|ms| pace.is_behind(at(ms))), [true, false]);
         pace.look(at(2_000), CROWD - 1);
         assert!(!pace.is_behind(at(2_500)));
+    }
+
+    #[test]
+    fn a_long_round_of_the_watcher_counts_with_any_number_of_connections() {
+        let began = Instant::now();
+        let (mut pace, at) = (Pace::new(began), |ms| began + Duration::from_millis(ms));
+        pace.closes_waited(at(0), at(90));
+        assert!(!pace.is_behind(at(100)));
+        pace.closes_waited(at(100), at(300));
+        assert_eq!([1_250, 1_350].map(|ms| pace.is_behind(at(ms))), [true, false]);
     }
 
     #[test]

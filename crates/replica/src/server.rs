@@ -165,7 +165,14 @@ impl Server {
             .transpose()?;
         marker::void_left_behind(&config, replica.clone())?;
         let workers = Workers::start(lanes, &replica, config.entry().workers)?;
-        let watcher = Some(Watcher::start(&config, replica.clone(), inbox, history, records)?);
+        let watcher = Some(Watcher::start(
+            &config,
+            replica.clone(),
+            inbox,
+            history,
+            records,
+            workers.right_of_way.clone(),
+        )?);
         let sources = metrics::Sources {
             replica: replica.clone(),
             bundle: config.bundle.clone(),

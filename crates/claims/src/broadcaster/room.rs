@@ -17,7 +17,7 @@ const SHARED: Weight = Weight::from_wu(3_000_000);
 
 impl Entry {
     /// Whether a block with room would take it.
-    fn takes_room(&self) -> bool {
+    pub(super) fn takes_room(&self) -> bool {
         let is_stuck = self.is_outbid
             || self.spends_nothing
             || self.trouble.is_some()

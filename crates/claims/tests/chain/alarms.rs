@@ -310,3 +310,25 @@ fn what_a_stale_replica_takes_for_an_honest_close_is_not_priced_out() {
     world.wait(2000);
     assert_no_alarm(&world);
 }
+
+/// The first close may hold only the small coin. The second may hold any, and some plans count that one for it.
+#[test]
+fn a_close_that_is_out_with_its_coin_raises_no_alarm_on_the_replicas_that_did_not_send_it() {
+    for skipped_names in 0..8 {
+        let mut world = World::with_wallet(&[600_000, 900_000, 900_000]);
+        world.admit_any_forward();
+        world.open_many(skipped_names);
+        let (first, second) = (world.open(), world.open());
+        let htlc = world.htlc(channel::Direction::Offered, 0, 200_000, 100);
+        world.carry(second, &[htlc]).unwrap();
+        world.set_fees(50, 1);
+        world.wait(1000);
+        for (id, within_blocks) in [(first, 6), (second, 1)] {
+            world.close(&[id], within_blocks);
+            world.wait(300);
+        }
+        assert!(!world.has_alarm("for fee coins"), "{skipped_names}");
+        world.mine(1);
+        assert!(world.is_closed(first) && world.is_closed(second));
+    }
+}

@@ -130,3 +130,29 @@ fn a_child_that_pays_for_a_cheat_bids_at_most_twice_the_market() {
     let sat_vb = child.fees.base.to_sat() * 4 / (child.weight + cheat.weight().to_wu());
     assert!((80..=100).contains(&sat_vb), "{sat_vb}");
 }
+
+/// A block leaves 1,316 closes out, which lack only a higher premium, and 1,500 more are then ordered. There is time to
+/// send 1,400 packages before the next.
+#[test]
+fn slow_replicas_fill_the_next_block_before_they_raise_closes_that_have_time() {
+    let mut world = world_with(5_100, 0);
+    let (early, late) = (world.open_many(3_500), world.open_many(1_500));
+    world.set_fees(200, 10);
+    world.close(&early, 6);
+    world.wait(4_000);
+    world.machines.iter_mut().for_each(|machine| machine.broadcast_time = Duration::from_secs(2));
+    world.chain.mine();
+    world.wait(300);
+    world.close(&late, 6);
+    world.wait(1_000);
+    let are_behind = |world: &mut World| {
+        replicas().any(|replica| world.machine(replica).running.as_ref().unwrap().1.is_behind_with_closes())
+    };
+    assert!(are_behind(&mut world), "updates are to give way");
+    world.wait(4_000);
+    world.chain.mine();
+    let closed = early.iter().chain(&late).filter(|id| world.is_closed(**id)).count();
+    assert!(closed >= 2 * 2_180, "{closed}");
+    world.wait(3_000);
+    assert!(!are_behind(&mut world));
+}

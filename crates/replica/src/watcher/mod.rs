@@ -28,7 +28,7 @@ use wire::ReplicaConfig;
 use self::coin_file::CoinFile;
 pub(crate) use self::inbox::Inbox;
 pub use self::{node::RpcNode, story::log as log_milestone};
-use crate::{Error, Handle, workers::lower_priority};
+use crate::{Error, Handle, right_of_way::RightOfWay, workers::lower_priority};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Updates wait while these are applied.
@@ -46,6 +46,7 @@ struct Tools {
     history: HistoryReader,
     node: RpcNode,
     inbox: Arc<Inbox>,
+    right_of_way: Arc<RightOfWay>,
 }
 
 impl Watcher {
@@ -56,6 +57,7 @@ impl Watcher {
         inbox: Arc<Inbox>,
         history: HistoryReader,
         records: Vec<Arc<Channel>>,
+        right_of_way: Arc<RightOfWay>,
     ) -> Result<Self, Error> {
         let urgent = runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -73,7 +75,8 @@ impl Watcher {
         engine.set_siblings(config.siblings.iter().cloned());
         engine.set_mass_close(config.cluster.mass_close);
         let coins = CoinFile::load(&config.data, &mut engine)?;
-        let tools = Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone() });
+        let tools =
+            Arc::new(Tools { replica: replica.clone(), history, node, inbox: inbox.clone(), right_of_way });
         let thread = thread::Builder::new().name("watcher".to_owned()).spawn(move || {
             // The fee wallet's coins are the incumbent's to spend until then.
             while replica.is_new_successor() && !tools.inbox.is_stopping() {
@@ -134,6 +137,9 @@ fn watch(
         while commands.len() > 0 {
             let some: Vec<_> = commands.by_ref().take(COMMANDS_PER_LOCK).collect();
             replica.drive(|machine, now| some.into_iter().for_each(|command| command.apply(machine, now)));
+        }
+        if engine.is_behind_with_closes() {
+            tools.right_of_way.closes_waited_since(started + now);
         }
     }
 }
