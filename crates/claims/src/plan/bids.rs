@@ -119,12 +119,6 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
                     scaled(alone.to_beat, 1000 + BASE_PREMIUM / 2).min(FeeRate::from_sat_per_kwu(between));
                 alone.set_rate(alone.rate.min(least));
             }
-            // A trial: the closes beyond 2.9 blocks wait at barely the going rate, and are raised in their turn.
-            let Bidder { claim, miss, .. } = &ranked[place];
-            let is_safe = claim.stake.contested.iter().all(|htlc| htlc.due > height + RECEIVED_LEAD);
-            if claim.is_commitment() && is_safe && miss.is_none() && ahead > Weight::MAX_BLOCK * 29 / 10 {
-                alone.set_rate(alone.rate.min(scaled(alone.to_beat, 1005)));
-            }
             behind.add(&ranked[place], alone, rooms[place]);
             ahead -= rooms[place];
             bids.push(alone);
