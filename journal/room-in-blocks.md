@@ -19,9 +19,10 @@ Every claim went out as soon as it could, and premiums were to put them in order
 | A fee coin pays for the thin penalty | Turns its gain into a loss, when coins are fewest. Not built |
 | Leave a tenth of each block free | Takes the mass close to 6.1 blocks. Not built |
 | At most 1.9 blocks of closes are out | Built, and taken out. The thin penalty is in time. None of the 10,000 is late, and 17,214 packages are sent |
+| Closes beyond 2.9 blocks wait at 0.5% over the going rate, and are raised in their turn | Built, and taken out. The thin penalty takes 2 blocks behind 11,500 closes, but 861 of those are late if fees rise by 5% before a burst of four blocks. The commit "Try the tail of a mass close at barely the going rate" has it |
 
-Two blocks are what a penalty can wait, but that limit cost the closes their slack. With six blocks in two bursts of three, 1,780 of 10,000 were late, and none without it. [Five replicas on one core](bugs/plans-starve-closes.md) got later too, perhaps for the same reason.
-The six blocks are a main promise, and the thin penalty loses no money by waiting. So the limit was taken out, and that bug is open again. Commit cbebfff7 has it.
+Two blocks are what a penalty can wait, but that limit cost the closes their slack. With six blocks in two bursts of three, 1,780 of 10,000 were late, and none without it.
+The six blocks are a main promise, and the thin penalty loses no money by waiting. So the limit was taken out, and commit cbebfff7 has it. No choice of bids serves both, so [that wait is a limit](bugs/barely-worthwhile-penalty-waits.md).
 
 ## Wrong guesses
 
