@@ -15,6 +15,6 @@
 
 **Two more causes.** Updates gave way to closes only among 128 or more connections. With few nodes they kept all that they asked for, and each watcher, which every close passes through several times, got 4 to 5% of the core. And closes that were out were raised before those with a later deadline were sent at all, while blocks had room.
 
-**Fix.** Updates' signatures also give way while a mass close does not fill the next block and the watcher's rounds are long. A first bid goes before a premium that has a block to spare. [The profile and the runs](../closes-before-updates.md#five-replicas-on-one-core) are in the journal.
+**Fix.** Updates' signatures also give way while a mass close does not fill the next block and the watcher's rounds are long. A first bid goes before a premium that has two blocks to spare. [The profile and the runs](../closes-before-updates.md#five-replicas-on-one-core) are in the journal.
 
 **What it still takes.** Freezing and sending a close costs the five replicas about 1.5 ms in all, so 10,000 take 15 s of one core. They are late if six blocks come in less. With blocks of ten minutes that is under 0.5% of a core.
