@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use channel::ChannelName;
-use quorum::{Channel, Confirmed, ConfirmedClose, Spender};
+use quorum::{Channel, Confirmed, ConfirmedClose, Origin, Spender};
 
 use crate::engine::Engine;
 
@@ -13,7 +13,7 @@ use crate::engine::Engine;
 pub enum Milestone {
     /// Told again if a cooperative close turns into a forced one.
     Frozen {
-        cause: &'static str,
+        cause: Origin,
         holder_number: Option<u64>,
         deadline: u32,
     },
@@ -42,19 +42,11 @@ pub(crate) struct Chronicle {
 
 #[derive(Default)]
 struct Logged {
-    /// Why this replica asked for a freeze.
-    cause: Option<&'static str>,
     /// Whether the freeze that was told is for a cooperative close.
     told_cooperative: Option<bool>,
     told_spend: Option<(Txid, u32, Spender)>,
     /// Our transactions, with their heights.
     told: BTreeMap<Txid, u32>,
-}
-
-impl Chronicle {
-    pub fn note_cause(&mut self, id: ChannelName, cause: &'static str) {
-        self.stories.entry(id).or_default().cause = Some(cause);
-    }
 }
 
 impl Engine {
@@ -69,13 +61,10 @@ impl Engine {
             return;
         }
         story.told_cooperative = Some(is_cooperative);
-        let cause = match story.cause {
-            _ if is_from_disk => return,
-            _ if is_cooperative => "the node is closing it cooperatively",
-            Some(cause) => cause,
-            None if self.channels.cases.contains_key(&record.id) => "its funding output is spent",
-            None => "the node, an operator or another replica ordered a forced close",
-        };
+        if is_from_disk {
+            return;
+        }
+        let cause = record.origin();
         let (holder_number, deadline) = (state.holder_number(), seal.intent.height());
         self.effects.milestones.push((record.id, Milestone::Frozen { cause, holder_number, deadline }));
     }

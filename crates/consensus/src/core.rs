@@ -335,7 +335,7 @@ impl Core {
     pub fn prune(&mut self, id: ChannelName, story: Option<&quorum::Story>) {
         if !self.record(id).pruned {
             self.shipping.forget(id);
-            let story = story.map(quorum::PackedStory::of).unwrap_or_default();
+            let story = quorum::PackedStory::of(self.record(id).origin(), story);
             let record = Arc::new(Channel { story, ..Channel::tombstone(id) });
             self.commit(Change::Merge { record, history: Vec::new() });
         }

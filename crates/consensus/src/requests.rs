@@ -86,12 +86,9 @@ impl Replica {
                 core.answer_now(reply, Answer::Refused(Refusal::Overloaded))
             }
             Request::Close { channel, within_blocks, kind } => {
-                self.freezer.order(
-                    core,
-                    &mut self.rounds,
-                    channel,
-                    Order::new(reply, *asker, within_blocks, kind),
-                );
+                let operator = self.contacts.operators.get(&reply.to).copied();
+                let order = Order::new(reply, *asker, within_blocks, kind, operator);
+                self.freezer.order(core, &mut self.rounds, channel, order);
             }
             Request::SignAnnouncement { channel, announcement } => {
                 core.work_now(reply, crate::job::Work::SignAnnouncement { channel, announcement });

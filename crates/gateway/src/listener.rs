@@ -74,6 +74,9 @@ impl Door {
             let _ = timeout(HANDSHAKE_LIMIT, forbid_calls(stream)).await;
             return Ok(());
         }
+        if let Some(objection) = self.credentials.objection_to(certificate.clone()).await {
+            return Err(objection.into());
+        }
         drop(newcomer);
         let unseated = self.seat(caller.clone());
         let distrusted = async {

@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::fixed_encoding;
 
-use crate::{Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, migration};
+use crate::{Cause, Channel, Choice, Intent, Meta, Seal, Stamp, Tail, Value, migration};
 
 fixed_encoding!(Tail { update, state, stamp, checked });
 fixed_encoding!(Seal { ballot, intent, choice });
@@ -151,15 +151,16 @@ impl BorshDeserialize for Channel {
     }
 }
 
-/// The version of an [`Intent`] that ends in its shortest order.
+/// The version of an [`Intent`] that ends in its shortest order and its cause.
 const INTENT_WITH_ORDER: u8 = 6;
 
 impl BorshSerialize for Intent {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { manner, deadline, was_cooperative, shortest_order } = self;
-        let version = if shortest_order.is_some() { INTENT_WITH_ORDER } else { VERSION };
-        (version, manner, deadline, was_cooperative).serialize(writer)?;
-        shortest_order.map_or(Ok(()), |order| order.serialize(writer))
+        let Self { manner, deadline, was_cooperative, shortest_order, cause } = self;
+        let is_plain = shortest_order.is_none() && *cause == Cause::Unknown;
+        (if is_plain { VERSION } else { INTENT_WITH_ORDER }, manner, deadline, was_cooperative)
+            .serialize(writer)?;
+        if is_plain { Ok(()) } else { (shortest_order, cause).serialize(writer) }
     }
 }
 
@@ -171,10 +172,11 @@ impl BorshDeserialize for Intent {
             return migration::intent::read(bool::try_from_slice(&[version])?, reader);
         }
         let (manner, deadline, was_cooperative) = BorshDeserialize::deserialize_reader(reader)?;
-        let shortest_order = (version == INTENT_WITH_ORDER)
-            .then(|| BorshDeserialize::deserialize_reader(reader))
-            .transpose()?;
-        Ok(Self { manner, deadline, was_cooperative, shortest_order })
+        let (shortest_order, cause) = match version {
+            INTENT_WITH_ORDER => BorshDeserialize::deserialize_reader(reader)?,
+            _ => (None, Cause::Unknown),
+        };
+        Ok(Self { manner, deadline, was_cooperative, shortest_order, cause })
     }
 }
 

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::Closing;
 
+use crate::{Cause, Origin};
+
 /// The last that a lock time can name. It leaves room to add any delay.
 const LAST_HEIGHT: u32 = 499_999_999;
 
@@ -16,6 +18,8 @@ pub struct Intent {
     /// A cooperative close may have been signed, and can confirm even once the close is forced.
     pub(crate) was_cooperative: bool,
     pub(crate) shortest_order: Option<Order>,
+    /// Only for the story. It is unknown until the close is forced.
+    pub(crate) cause: Cause,
 }
 
 /// A forced close within so many blocks. Empty ones do not count, so a later order may be due before one with a lower
@@ -83,7 +87,13 @@ impl Deadline {
 
 impl Intent {
     pub(crate) fn new(manner: Manner, deadline: Deadline) -> Self {
-        Self { manner, deadline, was_cooperative: manner == Manner::Cooperative, shortest_order: None }
+        Self {
+            manner,
+            deadline,
+            was_cooperative: manner == Manner::Cooperative,
+            shortest_order: None,
+            cause: Cause::Unknown,
+        }
     }
 
     pub fn cooperative(height: u32) -> Self {
@@ -96,6 +106,18 @@ impl Intent {
 
     pub fn ordered(height: u32) -> Self {
         Self::new(Manner::Ordered, Deadline::at(height))
+    }
+
+    /// The same with this cause, if it is forced.
+    pub fn because(self, cause: Cause) -> Self {
+        if self.is_cooperative() { self } else { Self { cause, ..self } }
+    }
+
+    pub fn origin(self) -> Origin {
+        Origin {
+            was_cooperative: self.was_cooperative,
+            forced: (!self.is_cooperative()).then_some(self.cause),
+        }
     }
 
     /// Whether it has not been forced yet.
@@ -146,10 +168,12 @@ impl Intent {
             deadline: self.deadline.min(other.deadline),
             was_cooperative: self.was_cooperative || other.was_cooperative,
             shortest_order: self.shortest_order.into_iter().chain(other.shortest_order).min(),
+            cause: self.cause.min(other.cause),
         }
     }
 
+    /// Whether it asks all that `other` does, whoever asked.
     pub fn covers(self, other: Self) -> bool {
-        self.merged(other) == self
+        Self { cause: self.cause, ..self.merged(other) } == self
     }
 }

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use signer::Certificate;
 
 use crate::{
-    Ballot, Epoch, ExpiryDeltas, FailedHtlc, FirstBids, Intent, PackedStory, Proven, Shares, Stamp,
+    Ballot, Epoch, ExpiryDeltas, FailedHtlc, FirstBids, Intent, Origin, PackedStory, Proven, Shares, Stamp,
     migration::fee_mark::FeeMark,
 };
 
@@ -280,6 +280,10 @@ impl Channel {
         self.is_outdated() || self.is_in_doubt()
     }
 
+    pub fn origin(&self) -> Origin {
+        self.seal.as_ref().map_or_else(|| self.story.origin(), |seal| seal.intent.origin())
+    }
+
     pub fn is_closing(&self) -> bool {
         self.seal.is_some() || self.pruned
     }
@@ -444,7 +448,8 @@ impl Channel {
     pub fn merge(&mut self, other: &Self) {
         if self.pruned || other.pruned {
             let lasting = self.lasting_facts_with(other);
-            *self = Self { story: self.story.fuller(&other.story), ..Self::tombstone(self.id) };
+            let story = self.story.fuller(&other.story, self.origin().merged(other.origin()));
+            *self = Self { story, ..Self::tombstone(self.id) };
             self.add_facts(&lasting);
             self.facts.shrink_to_fit();
             return;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelName, Funding, NodeId, PaymentHash, Preimage};
 use serde::{Deserialize, Serialize};
 
-use crate::{Birth, Channel, CloseStatus, ConfirmedClose, Story};
+use crate::{Birth, Channel, CloseStatus, ConfirmedClose, Origin, Story};
 
 /// Something that a node should know. It may be told more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -130,6 +130,7 @@ pub struct OnChain {
     /// It is unknown, but a replica is at work on it.
     pub is_being_read: bool,
     pub close: CloseStatus<Arc<Story>>,
+    pub origin: Origin,
 }
 
 /// It is stored, so the order of the variants is fixed.

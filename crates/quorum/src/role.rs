@@ -2,13 +2,15 @@
 
 use channel::{ChannelName, NodeId};
 
-use crate::{CloseKind, Request};
+use crate::{CloseKind, Decision, Request};
 
 /// What a certificate makes its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
     Node(NodeId),
     Operator,
+    /// An operator who may change nothing.
+    Reader,
     Replica,
 }
 
@@ -25,10 +27,40 @@ impl Role {
 }
 
 impl Request {
+    /// A relay counts, since it only carries one replica's signed word to another, which a read may need.
+    fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::Ping
+                | Self::Echo
+                | Self::Status
+                | Self::Lineage
+                | Self::Look { .. }
+                | Self::List { .. }
+                | Self::OnChain(_)
+                | Self::Events { .. }
+                | Self::Nodes
+                | Self::Relay(_)
+        )
+    }
+
+    /// Whether the one replica that takes it will have the others carry it out.
+    pub fn binds_the_cluster(&self) -> bool {
+        match self {
+            Self::Decide(Decision::Replace { .. } | Decision::Attest { .. } | Decision::Drain { .. }) => {
+                false
+            }
+            Self::Close { .. } | Self::Decide(_) => true,
+            _ => false,
+        }
+    }
+
     /// A node may name only its own channels. What names none is answered for the asker's node alone.
     pub fn allowed_for(&self, role: Role) -> bool {
         let owns = |channel: &ChannelName| role == Role::Node(channel.node);
         match self {
+            _ if role == Role::Reader => self.only_reads() && self.allowed_for(Role::Operator),
+
             // Anyone's.
             Self::Ping | Self::Echo | Self::Status | Self::Lineage => true,
             Self::Look { have, trusted_only: true } => !role.is_node() || owns(&have.summary.id),

@@ -2,6 +2,7 @@
 //!
 //! While a reorg can still change a story, each replica reads it from its chain. Pruning stores it in the tombstone.
 
+mod origin;
 mod packed;
 
 use std::sync::Arc;
@@ -9,7 +10,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::Funding;
 
-pub use self::packed::PackedStory;
+pub use self::{
+    origin::{Cause, OperatorName, Origin},
+    packed::PackedStory,
+};
 use crate::{Channel, Spender};
 
 /// Of two tellings of one close, the greater knows more.

@@ -98,6 +98,7 @@ impl Summary {
                 theirs.ballot > mine.ballot
                     || theirs.choice > mine.choice
                     || !mine.intent.covers(theirs.intent)
+                    || theirs.intent.cause < mine.intent.cause
             }
             (theirs, _) => theirs.is_some(),
         };

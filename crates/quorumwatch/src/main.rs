@@ -11,6 +11,7 @@ mod operator;
 mod output;
 mod scratch;
 mod text;
+mod words;
 
 use std::process::ExitCode;
 

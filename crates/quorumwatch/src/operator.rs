@@ -65,6 +65,12 @@ impl Bundle {
     }
 }
 
+/// `dir` itself if it is a bundle, and otherwise the operator's in the folder that `init` made.
+pub fn bundle_at(dir: &Path) -> PathBuf {
+    let is_bundle = dir.join(wire::IDENTITY_FILE).exists();
+    if is_bundle { dir.to_owned() } else { dir.join(wire::Member::Operator.to_string()) }
+}
+
 /// For a command that is about one node's channels.
 #[derive(clap::Args)]
 pub struct OfNode {

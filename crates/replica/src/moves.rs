@@ -60,7 +60,9 @@ impl Referee for Handle {
             machine.hear_roster(now, roster);
             match (from, claim) {
                 (Greeter::Successor(slot), Some(claim)) => machine.hear_claim(now, slot, claim),
-                (Greeter::Caller(Member::Operator), Some(claim)) => machine.admit(now, claim.placement),
+                (Greeter::Caller(Member::Operator | Member::AddedOperator(_)), Some(claim)) => {
+                    machine.admit(now, claim.placement)
+                }
                 _ => {}
             }
         });

@@ -11,7 +11,7 @@ use quorum::{Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Tr
 use tokio::{net::TcpListener, runtime, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
 use wire::{
-    Connection, Credentials, Deframer, Dialer, FrameError, Member, Pace, Purpose, ReplicaConfig, Rota,
+    Connection, Credentials, Deframer, Dialer, FrameError, Link, Member, Pace, Purpose, ReplicaConfig, Rota,
 };
 
 use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement, successors};
@@ -128,12 +128,8 @@ pub(crate) async fn converse(
 ) {
     let client = new_client(connection.purpose());
     let (peer, link) = (connection.peer(), connection.link());
-    let (from, role) = match peer {
-        Member::Replica(index) => (Address::Replica(index), Role::Replica),
-        Member::Node => (client, Role::FIRST_NODE),
-        Member::AddedNode(name) => (client, Role::Node(name.id())),
-        Member::Operator => (client, Role::Operator),
-    };
+    let from = if let Member::Replica(index) = peer { Address::Replica(index) } else { client };
+    let role = peer.role();
     let routes = &replica.dispatcher().routes;
     if let Route::Asking(_) = route(from) {
         routes.point(route(from), &link);
@@ -142,12 +138,15 @@ pub(crate) async fn converse(
     if let Member::AddedNode(name) = peer {
         replica.drive(|machine, _| machine.name_node(name.id(), name.to_string()));
     }
+    if role == Role::Operator {
+        replica.drive(|machine, _| machine.name_operator(from, quorum::OperatorName::new(&peer.to_string())));
+    }
     let answer_here = || routes.point(route(from), &link);
     let is_writer = connection.purpose() == Purpose::Writer;
     let mut admitted = Vec::new();
     let take = |frames: &mut Deframer| {
         let has_whole_frame =
-            take_frames(replica, (from, role, is_writer), frames, &mut admitted, answer_here);
+            take_frames(replica, (from, role, is_writer), &link, frames, &mut admitted, answer_here);
         if let (false, Route::Asking(Address::Replica(peer))) = (has_whole_frame, route(from)) {
             replica.drive(|machine, now| machine.hear_part_of_answer(now, peer));
         }
@@ -158,6 +157,9 @@ pub(crate) async fn converse(
         replica.dispatcher().perform(replica.dispatcher().lanes.forget(node, from));
     }
     if role == Role::Operator {
+        replica.drive(|machine, _| machine.name_operator(from, None));
+    }
+    if matches!(role, Role::Operator | Role::Reader) {
         debug!(%peer, %cause, "disconnected")
     } else {
         info!(%peer, %cause, "disconnected")
@@ -168,6 +170,7 @@ pub(crate) async fn converse(
 fn take_frames(
     replica: &Handle,
     (from, role, is_writer): (Address, Role, bool),
+    link: &Link,
     frames: &mut Deframer,
     admitted: &mut Vec<Message>,
     if_any: impl Fn(),
@@ -192,6 +195,12 @@ fn take_frames(
             screen(frame, role, load)
         };
         match screened {
+            // One that was away or cut off may not know yet that the caller is revoked.
+            Ok(Some((_, Body::Request(request))))
+                if request.binds_the_cluster() && !may_bind(replica, link) =>
+            {
+                refusals.push(Action::Send(from, Message::refusal(id, Refusal::NoMajority)))
+            }
             Ok(Some((head, body))) => admitted.push(Message { id, head, body }),
             Ok(None) => {}
             Err(refusal) => refusals.push(Action::Send(from, Message::refusal(id, refusal))),
@@ -222,6 +231,11 @@ fn take_frames(
     }
     replica.dispatcher().perform(refusals);
     has_any
+}
+
+/// In this order, since a peer's word closes a revoked caller's link before that peer counts.
+fn may_bind(replica: &Handle, caller: &Link) -> bool {
+    replica.dispatcher().routes.has_majority() && !caller.is_closed()
 }
 
 /// Lets a frame through to the machine, drops it, or refuses it.

@@ -32,6 +32,13 @@ impl Routes {
         }
     }
 
+    /// Whether this replica is linked with two peers, and so knows of every revocation that a majority has stored.
+    pub fn has_majority(&self) -> bool {
+        let routes = self.0.read();
+        let links = quorum::replicas().filter_map(|peer| routes.get(&Route::Asking(Address::Replica(peer))));
+        1 + links.filter(|link| !link.is_closed()).count() >= quorum::MAJORITY
+    }
+
     pub fn batch(&self) -> Batch<'_> {
         Batch { routes: self, used: Vec::new(), item: Item::default() }
     }

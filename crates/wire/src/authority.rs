@@ -15,13 +15,14 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use time::{Duration, OffsetDateTime};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Member, TRUSTED_FILE, added_nodes,
+    ClusterId, IDENTITY_FILE, Member, TRUSTED_FILE,
     files::{ConfigError, InFile, create_private_folder, write_private},
-    identity::read_subject,
+    identity::{SERIES, read_subject},
+    members,
+    revocations::Revocations,
 };
 
 /// Members whose certificates are newer refuse an expired one, so expiry is a backstop and not a routine.
-/// Rotating the authority is what takes a certificate out of use.
 pub(crate) const MEMBER_LIFETIME: Duration = Duration::days(5 * 365);
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
 
@@ -40,6 +41,19 @@ pub enum RotationStep {
 /// Gives every member under `dir` a new key and certificate. The old ones stay valid.
 pub fn renew_certificates(dir: &Path) -> Result<(), ConfigError> {
     Authority::under(dir).issue_all()
+}
+
+/// Gives the member a certificate of a new series, and returns that. Whoever is shown it refuses all the earlier ones.
+pub fn revoke_certificates(dir: &Path, member: Member) -> Result<u64, ConfigError> {
+    require(dir)?;
+    let authority = Authority::under(dir);
+    let revocations = authority.revocations()?;
+    // By the clock, since this folder may be a backup that knows nothing of the last revocation.
+    let now = OffsetDateTime::now_utc().unix_timestamp().try_into().unwrap_or(0);
+    let series = revocations.least_series(member).saturating_add(1).max(now);
+    revocations.learn([(member, series)]);
+    revocations.save()?;
+    authority.issue([member]).map(|()| series)
 }
 
 /// Takes the next step in replacing the authority under `dir`, and has `report` tell the operator which it was.
@@ -119,11 +133,16 @@ impl<'a> Authority<'a> {
     }
 
     fn issue_all(&self) -> Result<(), ConfigError> {
-        self.issue(Member::all().chain(added_nodes(self.dir)?.into_iter().map(Member::AddedNode)))
+        self.issue(members(self.dir)?)
+    }
+
+    fn revocations(&self) -> Result<Revocations, ConfigError> {
+        let revocations = Revocations::kept_in(&self.dir.join("authority"));
+        revocations.load().map(|()| revocations)
     }
 
     fn issue(&self, members: impl IntoIterator<Item = Member>) -> Result<(), ConfigError> {
-        let signing = Signing::load(&self.current)?;
+        let (signing, revocations) = (Signing::load(&self.current)?, self.revocations()?);
         let mut trusted = String::new();
         for path in [&self.previous, &self.current, &self.next].into_iter().filter(|path| path.exists()) {
             let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
@@ -133,7 +152,8 @@ impl<'a> Authority<'a> {
             let bundle = self.dir.join(member.to_string());
             create_private_folder(&bundle)?;
             write_private(&bundle.join(TRUSTED_FILE), &trusted)?;
-            write_private(&bundle.join(IDENTITY_FILE), &signing.issue(member).in_file(&self.current)?)?;
+            let identity = signing.issue(member, revocations.least_series(member)).in_file(&self.current)?;
+            write_private(&bundle.join(IDENTITY_FILE), &identity)?;
         }
         Ok(())
     }
@@ -149,15 +169,16 @@ impl Signing {
         crate::bundle::require_private(path)?;
         let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
         let key = KeyPair::try_from(&PrivateKeyDer::from_pem_file(path).in_file(path)?).in_file(path)?;
-        let (_, cluster, _) = read_subject(&certificate).in_file(path)?;
+        let cluster = read_subject(&certificate).in_file(path)?.cluster;
         Ok(Self { cluster, issuer: Issuer::from_ca_cert_der(&certificate, key).in_file(path)? })
     }
 
-    fn issue(&self, member: Member) -> Result<String, rcgen::Error> {
+    fn issue(&self, member: Member, series: u64) -> Result<String, rcgen::Error> {
         let label = member.label();
         let mut params = parameters(self.cluster.dns_name(&label), label.clone(), MEMBER_LIFETIME)?;
         // For gRPC clients, which must name the gateway before they have seen its certificate.
         params.subject_alt_names.push(SanType::DnsName(format!("{label}.quorumwatch").try_into()?));
+        params.subject_alt_names.push(SanType::DnsName(format!("{SERIES}{series}.quorumwatch").try_into()?));
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];

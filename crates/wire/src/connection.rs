@@ -52,8 +52,12 @@ pub enum LinkError {
     Silent,
     #[error("the connection was closed")]
     Closed,
-    #[error("{MAX_OBSERVERS} operator commands are connected, or 8 of an added node, which is the limit")]
+    #[error(
+        "{MAX_OBSERVERS} operator commands are connected, or 8 with one added bundle, which is the limit"
+    )]
     Full,
+    #[error("this certificate of {0} is revoked")]
+    Revoked(Member),
     #[error("generation {} of replica {slot} is not accepted yet", placement.generation)]
     Unaccepted { slot: u8, placement: quorum::Placement },
     #[error("generation {generation} of replica {slot} is superseded")]
@@ -82,7 +86,7 @@ fn explain(error: &rustls::Error) -> String {
 impl LinkError {
     /// Whether someone must act for this to go away, as opposed to waiting.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Tls(_) | Self::Config(_) | Self::Full)
+        matches!(self, Self::Tls(_) | Self::Config(_) | Self::Full | Self::Revoked(_))
     }
 
     /// The certificate is sound, and names another than the replica that was dialled.

@@ -15,7 +15,7 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    Connection, Credentials, Directory, Greeter, HostPort, LinkError, Settings,
+    Connection, Credentials, Directory, Greeter, HostPort, LeastSeries, LinkError, Settings,
     addresses::Addresses,
     handshake::{Call, TO_COPY, TO_WRITE},
 };
@@ -107,6 +107,13 @@ impl Dialer {
     /// certificate, `word` admits the process that has made that claim.
     pub async fn greet(&self, word: Option<Claim>) -> Result<Greeting, LinkError> {
         self.call.greet(&self.address, Greeter::Dialled, word).await
+    }
+
+    /// Shows this member's certificate, which revokes its earlier ones, and hangs up. Returns the revocations on the
+    /// replica's disk. A node learns only of its own.
+    pub async fn audit(&mut self) -> Result<LeastSeries, LinkError> {
+        self.follow_move();
+        self.call.audit(&self.address).await
     }
 
     /// Tries once. Meant to be called in a loop: it paces itself, and logs each kind of failure once in an outage.

@@ -14,6 +14,7 @@ use tracing::{info, warn};
 use crate::{
     ClusterFile, ConfigError, Link, LinkError, Member,
     files::{read_text, write_private},
+    revocations::{LeastSeries, Revocations},
 };
 
 /// In a replica's data folder, or a client's bundle.
@@ -54,20 +55,54 @@ struct Shared {
     links: Mutex<Vec<(u8, Placement, Link)>>,
     /// Locked while the file is written.
     folder: Mutex<Option<PathBuf>>,
+    revocations: Revocations,
 }
 
 impl Directory {
     pub fn of_client(bundle: &Path) -> Self {
-        Self::new(bundle, stored_roster(bundle), None)
+        Self::new(bundle, stored_roster(bundle), None, Revocations::default())
     }
 
     pub fn of_replica(data: &Path, roster: Roster, referee: impl Referee + 'static) -> Self {
-        Self::new(data, roster, Some(Box::new(referee)))
+        let revocations = Revocations::kept_in(data);
+        if let Err(cause) = revocations.load() {
+            warn!(%cause, "the other replicas must tell again which certificates are revoked");
+        }
+        Self::new(data, roster, Some(Box::new(referee)), revocations)
     }
 
-    fn new(folder: &Path, roster: Roster, referee: Option<Box<dyn Referee>>) -> Self {
+    fn new(
+        folder: &Path,
+        roster: Roster,
+        referee: Option<Box<dyn Referee>>,
+        revocations: Revocations,
+    ) -> Self {
         let (roster, folder) = (watch::Sender::new(roster), Mutex::new(Some(folder.to_owned())));
-        Self(Arc::new(Shared { roster, referee, links: Mutex::default(), folder }))
+        Self(Arc::new(Shared { roster, referee, links: Mutex::default(), folder, revocations }))
+    }
+
+    pub(crate) fn revocations(&self) -> &Revocations {
+        &self.0.revocations
+    }
+
+    /// They hold at once, and are stored in the background.
+    pub(crate) fn revoke(&self, told: impl IntoIterator<Item = (Member, u64)>) {
+        if self.revocations().learn(told) {
+            drop(self.store_revocations());
+        }
+    }
+
+    /// Its result is what a restart is sure to find.
+    pub(crate) fn store_revocations(&self) -> tokio::task::JoinHandle<LeastSeries> {
+        let directory = self.clone();
+        tokio::task::spawn_blocking(move || {
+            let stored = directory.revocations().save();
+            stored
+                .inspect_err(
+                    |cause| warn!(%cause, "cannot store a revocation, so a restart must learn it again"),
+                )
+                .unwrap_or_default()
+        })
     }
 
     pub fn roster(&self) -> Roster {

@@ -17,8 +17,9 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use tracing::{debug, warn};
 
 use crate::{
-    ALPN, Connection, Credentials, Directory, Greeter, HostPort, LinkError, Member, Newcomer, Purpose,
-    SILENCE_LIMIT, Settings, addresses::Addresses, directory::require_holder, listen, seats::Seats,
+    ALPN, Connection, Credentials, Directory, Greeter, HostPort, Identity, LeastSeries, LinkError, Member,
+    Newcomer, Purpose, SILENCE_LIMIT, Settings, addresses::Addresses, directory::require_holder, listen,
+    revocations::Far, seats::Seats,
 };
 
 /// Callers that have not yet shown a certificate.
@@ -26,11 +27,22 @@ const MAX_HANDSHAKES: usize = 256;
 /// A caller's first byte, if it is the node's writer, or a successor that wants to copy. Any other sends 0.
 pub(crate) const TO_WRITE: u8 = 1;
 pub(crate) const TO_COPY: u8 = 3;
+/// It takes no seat, so that a thief who holds them all can be revoked.
+const TO_AUDIT: u8 = 4;
 /// Goes before that, with a greeting, if the caller has anything to tell.
 const GREETING: u8 = 2;
 /// A TLS 1.3 client finishes before the server has judged its certificate, so the server says so.
 const ADMITTED: u8 = 1;
 const FULL: u8 = 2;
+const REVOKED: u8 = 3;
+
+/// What a replica answers a caller that it admits.
+struct Welcome {
+    stream: TlsStream<TcpStream>,
+    settings: Settings,
+    greeting: Greeting,
+    revoked: LeastSeries,
+}
 
 /// Who calls which replica.
 #[derive(Clone)]
@@ -43,7 +55,8 @@ pub(crate) struct Call {
 
 impl Call {
     pub async fn connect(&self, socket: TcpStream) -> Result<(Connection, Settings), LinkError> {
-        let (stream, settings, theirs) = self.shake_hands(socket, self.wish, None).await?;
+        let Welcome { stream, settings, greeting: theirs, revoked } =
+            self.shake_hands(socket, self.wish, None).await?;
         let ours = self.directory.hear(Greeter::Dialled, &theirs)?;
         if self.wish != TO_COPY {
             require_own_slot(&self.credentials, &ours)?;
@@ -52,6 +65,9 @@ impl Call {
         let connection =
             Connection::new(socket, tls.into(), self.credentials.clone(), Purpose::Peer(self.replica))?;
         self.directory.guard(self.replica, claimed(&theirs), connection.link())?;
+        if self.is_by_replica() {
+            self.directory.revocations().guard(Far::Replica(revoked), connection.link())?;
+        }
         Ok((connection, settings))
     }
 
@@ -62,13 +78,27 @@ impl Call {
         whom: Greeter,
         word: Option<Claim>,
     ) -> Result<Greeting, LinkError> {
-        let mut addresses = Addresses::new(self.credentials.bundle(), self.replica, host);
-        addresses.is_patient = true;
-        let socket = addresses.connect().await.map_err(LinkError::Unreachable)?;
-        let (.., theirs) = self.shake_hands(socket, 0, word).await?;
+        let theirs = self.shake_hands(self.reach(host).await?, 0, word).await?.greeting;
         let is_at_home = claimed(&theirs).address == host.as_str();
         self.directory.hear(if is_at_home { whom } else { Greeter::Dialled }, &theirs)?;
         Ok(theirs)
+    }
+
+    pub async fn audit(&self, host: &HostPort) -> Result<LeastSeries, LinkError> {
+        let Welcome { greeting, revoked, .. } =
+            self.shake_hands(self.reach(host).await?, TO_AUDIT, None).await?;
+        let ours = self.directory.hear(Greeter::Dialled, &greeting)?;
+        require_holder(&ours.roster, self.replica, &claimed(&greeting)).map(|()| revoked)
+    }
+
+    async fn reach(&self, host: &HostPort) -> Result<TcpStream, LinkError> {
+        let mut addresses = Addresses::new(self.credentials.bundle(), self.replica, host);
+        addresses.is_patient = true;
+        addresses.connect().await.map_err(LinkError::Unreachable)
+    }
+
+    fn is_by_replica(&self) -> bool {
+        matches!(self.credentials.member(), Member::Replica(_))
     }
 
     /// Takes the roster of whichever replica of the cluster answers there.
@@ -86,7 +116,7 @@ impl Call {
         socket: TcpStream,
         wish: u8,
         word: Option<Claim>,
-    ) -> Result<(TlsStream<TcpStream>, Settings, Greeting), LinkError> {
+    ) -> Result<Welcome, LinkError> {
         socket.set_nodelay(true)?;
         let name = self.credentials.cluster().dns_name(Member::Replica(self.replica));
         let name = ServerName::try_from(name).map_err(io::Error::other)?;
@@ -96,16 +126,25 @@ impl Call {
         let mut opening =
             if ours == Greeting::default() { Vec::new() } else { with_length(GREETING, &ours)? };
         opening.push(wish);
+        if self.is_by_replica() {
+            opening.extend(encode_revoked(&self.directory.revocations().all())?);
+        }
         let handshake = async {
             let mut stream = connector.connect(name, socket).await?;
             stream.write_all(&opening).await?;
             stream.flush().await?;
-            if stream.read_u8().await? != ADMITTED {
-                return Err(LinkError::Full);
+            match stream.read_u8().await? {
+                ADMITTED => {}
+                REVOKED => return Err(LinkError::Revoked(self.credentials.member())),
+                _ => return Err(LinkError::Full),
             }
             let (settings, theirs): (_, Greeting) = read_with_length(&mut stream).await?;
             self.directory.forget_rejected(&ours.roster, &theirs.roster);
-            Ok((stream, settings, theirs))
+            let revoked = read_revoked(&mut stream).await?;
+            if self.is_by_replica() {
+                self.directory.revoke(revoked.clone());
+            }
+            Ok(Welcome { stream, settings, greeting: theirs, revoked })
         };
         timeout(SILENCE_LIMIT, handshake).await.map_err(|_| LinkError::Silent)?
     }
@@ -121,6 +160,18 @@ async fn read_with_length<T: BorshDeserialize>(stream: &mut (impl AsyncRead + Un
     let mut body = vec![0; stream.read_u16_le().await?.into()];
     stream.read_exact(&mut body).await?;
     T::try_from_slice(&body)
+}
+
+/// A thousand nodes' may not fit the length of a greeting.
+fn encode_revoked(revoked: &LeastSeries) -> io::Result<Vec<u8>> {
+    borsh::to_vec(&borsh::to_vec(revoked)?)
+}
+
+/// Only a replica sends them.
+async fn read_revoked(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<LeastSeries> {
+    let (length, mut body) = (stream.read_u32_le().await?, Vec::new());
+    stream.take(length.into()).read_to_end(&mut body).await?;
+    borsh::from_slice(&body)
 }
 
 fn claimed(greeting: &Greeting) -> Placement {
@@ -211,9 +262,22 @@ impl Door {
             GREETING => (read_with_length(&mut stream).await?, stream.read_u8().await?),
             wish => (Greeting::default(), wish),
         };
+        let far = self.hear_revocations(peer, &mut stream).await?;
+        if let (Far::Client(_), Err(cause)) = (&far, self.directory.revocations().check(&far)) {
+            stream.write_u8(REVOKED).await?;
+            stream.shutdown().await?;
+            return Err(cause);
+        }
+        let mut revoked = match &far {
+            _ if wish == TO_AUDIT => self.directory.store_revocations().await.unwrap_or_default(),
+            Far::Replica(shared) => shared.clone(),
+            Far::Client(_) => LeastSeries::new(),
+        };
+        revoked.retain(|member, _| peer.member.node().is_none() || *member == peer.member);
         let ours = self.directory.hear(Greeter::Caller(peer.member), &theirs)?;
         let purpose = Purpose::of(peer.member, wish);
-        let seat = match (purpose == Purpose::Observer).then(|| self.seats.seat_observer(peer.member)) {
+        let needs_seat = purpose == Purpose::Observer && wish != TO_AUDIT;
+        let seat = match needs_seat.then(|| self.seats.seat_observer(peer.member)) {
             Some(None) => {
                 stream.write_u8(FULL).await?;
                 stream.shutdown().await?;
@@ -221,8 +285,12 @@ impl Door {
             }
             seat => seat.flatten(),
         };
-        stream.write_all(&with_length(ADMITTED, &(&self.settings, &ours))?).await?;
+        let welcome = [with_length(ADMITTED, &(&self.settings, &ours))?, encode_revoked(&revoked)?];
+        stream.write_all(&welcome.concat()).await?;
         stream.flush().await?;
+        if wish == TO_AUDIT {
+            return Err(LinkError::Closed);
+        }
         require_own_slot(&self.credentials, &ours).map_err(|_| LinkError::Closed)?;
         let (mut socket, tls) = stream.into_inner();
         if purpose == Purpose::Writer {
@@ -233,8 +301,24 @@ impl Door {
         if let Purpose::Peer(slot) = purpose {
             self.directory.guard(slot, claimed(&theirs), connection.link())?;
         }
+        self.directory.revocations().guard(far, connection.link())?;
         self.seats.seat(peer.member, purpose, connection.link());
         Ok((connection, seat))
+    }
+
+    /// A client's series is the authority's word, so showing a new certificate revokes the old ones.
+    async fn hear_revocations(
+        &self,
+        peer: Identity,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Far> {
+        if let Member::Replica(_) = peer.member {
+            self.directory.revoke(read_revoked(stream).await?);
+            Ok(Far::Replica(self.directory.revocations().all()))
+        } else {
+            self.directory.revoke([(peer.member, peer.series)]);
+            Ok(Far::Client(peer))
+        }
     }
 
     /// A successor that cannot be reached at the address which it claims gets no vote.

@@ -1,12 +1,14 @@
 //! Who a certificate says its holder is.
 
 use std::{
-    fmt,
+    fmt, io,
     path::Path,
     time::{Duration, SystemTime},
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use channel::NodeId;
+use quorum::Role;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use x509_parser::extensions::GeneralName;
 
@@ -44,7 +46,7 @@ impl fmt::Display for ClusterId {
 }
 
 /// A role, with the number of a replica. Its text form names its bundle's folder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Member {
     Replica(u8),
     /// The routing node that `init` makes. A node alone may update its channels.
@@ -52,29 +54,46 @@ pub enum Member {
     AddedNode(NodeName),
     /// May look at the cluster and close channels.
     Operator,
+    /// One person's, with the same rights.
+    AddedOperator(NodeName),
+    /// May only look.
+    Reader(NodeName),
 }
 
-/// Keeps a node's name apart from every role, also those of a later release.
-const ADDED_NODE: &str = "node-";
+/// Begins the name by which a certificate states its series.
+pub(crate) const SERIES: &str = "series-";
 
 impl Member {
     pub fn node(self) -> Option<NodeId> {
+        self.role().node()
+    }
+
+    pub fn role(self) -> Role {
         match self {
-            Self::Node => Some(NodeId::FIRST),
-            Self::AddedNode(name) => Some(name.id()),
-            Self::Replica(_) | Self::Operator => None,
+            Self::Replica(_) => Role::Replica,
+            Self::Node => Role::FIRST_NODE,
+            Self::AddedNode(name) => Role::Node(name.id()),
+            Self::Operator | Self::AddedOperator(_) => Role::Operator,
+            Self::Reader(_) => Role::Reader,
         }
     }
 
-    /// What stands for the member in its certificate.
+    /// What stands for the member in its certificate. The prefix keeps a name apart from every role.
     pub fn label(self) -> String {
-        if let Self::AddedNode(name) = self { format!("{ADDED_NODE}{name}") } else { self.to_string() }
+        match self {
+            Self::AddedNode(name) => format!("node-{name}"),
+            Self::AddedOperator(name) => format!("operator-{name}"),
+            Self::Reader(name) => format!("reader-{name}"),
+            Self::Replica(_) | Self::Node | Self::Operator => self.to_string(),
+        }
     }
 
-    fn from_label(label: &str) -> Option<Self> {
-        match label.strip_prefix(ADDED_NODE) {
-            Some(name) => name.parse().ok().map(Self::AddedNode),
-            None => Self::all().find(|member| member.to_string() == label),
+    pub(crate) fn from_label(label: &str) -> Option<Self> {
+        match label.split_once('-') {
+            Some(("node", name)) => name.parse().ok().map(Self::AddedNode),
+            Some(("operator", name)) => name.parse().ok().map(Self::AddedOperator),
+            Some(("reader", name)) => name.parse().ok().map(Self::Reader),
+            _ => Self::all().find(|member| member.to_string() == label),
         }
     }
 
@@ -89,9 +108,22 @@ impl fmt::Display for Member {
         match self {
             Self::Replica(index) => write!(f, "replica{index}"),
             Self::Node => f.write_str("node"),
-            Self::AddedNode(name) => name.fmt(f),
+            Self::AddedNode(name) | Self::AddedOperator(name) | Self::Reader(name) => name.fmt(f),
             Self::Operator => f.write_str("operator"),
         }
+    }
+}
+
+impl BorshSerialize for Member {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.label().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Member {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::from_label(&String::deserialize_reader(reader)?)
+            .ok_or_else(|| io::Error::other("no known role"))
     }
 }
 
@@ -101,6 +133,8 @@ pub struct Identity {
     pub cluster: ClusterId,
     pub member: Member,
     pub expires: SystemTime,
+    /// It revokes this member's certificates of every lower series. Renewal keeps the series.
+    pub series: u64,
 }
 
 impl Identity {
@@ -122,28 +156,37 @@ impl Identity {
 
     /// Reads a certificate without verifying it.
     pub fn of(certificate: &[u8]) -> Result<Self, &'static str> {
-        let (label, cluster, expires) = read_subject(certificate)?;
-        let member = Member::from_label(&label);
-        Ok(Self { cluster, member: member.ok_or("the certificate names no known role")?, expires })
+        let Subject { label, cluster, expires, series } = read_subject(certificate)?;
+        let member = Member::from_label(&label).ok_or("the certificate names no known role")?;
+        Ok(Self { cluster, member, expires, series })
     }
 }
 
-/// The inverse of [`ClusterId::dns_name`], with the certificate's expiry.
-pub(crate) fn read_subject(certificate: &[u8]) -> Result<(String, ClusterId, SystemTime), &'static str> {
+/// A member, or the authority.
+pub(crate) struct Subject {
+    label: String,
+    pub cluster: ClusterId,
+    expires: SystemTime,
+    series: u64,
+}
+
+/// Its first name is one of [`ClusterId::dns_name`].
+pub(crate) fn read_subject(certificate: &[u8]) -> Result<Subject, &'static str> {
     let read = || {
         let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
-        let GeneralName::DNSName(name) =
-            parsed.subject_alternative_name().ok()??.value.general_names.first()?
-        else {
-            return None;
-        };
-        let (label, cluster) = name.strip_suffix(".quorumwatch")?.split_once('.')?;
+        let names = &parsed.subject_alternative_name().ok()??.value.general_names;
+        let mut names = names.iter().filter_map(|name| match name {
+            GeneralName::DNSName(name) => name.strip_suffix(".quorumwatch"),
+            _ => None,
+        });
+        let (label, cluster) = names.next()?.split_once('.')?;
         let expires = Duration::from_secs(parsed.validity().not_after.timestamp().try_into().ok()?);
-        Some((
-            label.to_owned(),
-            ClusterId(hex::FromHex::from_hex(cluster).ok()?),
-            SystemTime::UNIX_EPOCH + expires,
-        ))
+        Some(Subject {
+            label: label.to_owned(),
+            cluster: ClusterId(hex::FromHex::from_hex(cluster).ok()?),
+            expires: SystemTime::UNIX_EPOCH + expires,
+            series: names.find_map(|name| name.strip_prefix(SERIES)).map_or(Ok(0), str::parse).ok()?,
+        })
     };
     read().ok_or("not a quorumwatch certificate")
 }

@@ -26,6 +26,7 @@ pub mod monitoring;
 mod node_name;
 mod outbox;
 mod pace;
+mod revocations;
 mod seats;
 mod settings;
 mod siblings;
@@ -33,9 +34,9 @@ mod stranger;
 mod tls;
 mod turns;
 
-pub use added_nodes::{MAX_NODES, add_node, added_nodes, note_removal, removed_nodes};
+pub use added_nodes::{MAX_NODES, add_node, add_operator, added_nodes, members, note_removal, removed_nodes};
 pub use addresses::bind;
-pub use authority::{RotationStep, renew_certificates, rotate_authority};
+pub use authority::{RotationStep, renew_certificates, revoke_certificates, rotate_authority};
 pub use batch::{Batch, Item};
 pub use bundle::{
     BIRTH_FILE, CLUSTER_FILE, ChainAccess, ClientConfig, NO_BIRTH_YET, ReplicaConfig, SEED_FILE, SeedBytes,
@@ -57,6 +58,7 @@ pub use lobby::{Newcomer, listen};
 pub use marks::{BucketUrl, Marks};
 pub use node_name::{BadNodeName, NodeName};
 pub use pace::Pace;
+pub use revocations::{LeastSeries, REVOKED_FILE};
 pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;
 pub use siblings::{SIBLINGS_FILE, make_siblings};

@@ -130,7 +130,7 @@ impl Link {
         }
     }
 
-    pub(crate) fn is_closed(&self) -> bool {
+    pub fn is_closed(&self) -> bool {
         self.0.queue.lock().closed
     }
 

@@ -1,4 +1,4 @@
-//! The name of a node that was added to a cluster.
+//! The name of a node or an operator that was added to a cluster.
 
 use std::{fmt, str::FromStr};
 
@@ -16,7 +16,7 @@ pub struct NodeName([u8; MAX_BYTES]);
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadNodeName {
     #[error(
-        "a node's name has 1 to {MAX_BYTES} lowercase letters, digits, `-` or `_`, with a letter or digit at each end"
+        "a name has 1 to {MAX_BYTES} lowercase letters, digits, `-` or `_`, with a letter or digit at each end"
     )]
     Malformed,
     #[error("that name belongs to a folder that `init` makes, or reads as a node's id")]

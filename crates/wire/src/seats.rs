@@ -14,8 +14,8 @@ use crate::{
 };
 
 pub const MAX_OBSERVERS: usize = 256;
-/// For the commands that are given one added node's bundle, which so cannot keep out the operator's.
-const MAX_OBSERVERS_OF_ADDED_NODE: usize = 8;
+/// For the commands that are given one added bundle, which so cannot keep out anyone else's.
+const MAX_OBSERVERS_OF_ADDED_MEMBER: usize = 8;
 /// Of each node's writer, and of each peer. One is in use, and the others are left from earlier runs or dials.
 const MAX_LINKS: usize = 16;
 
@@ -36,7 +36,7 @@ impl Purpose {
             Member::Replica(index) if wish == TO_COPY => Self::Successor(index),
             Member::Replica(index) => Self::Peer(index),
             Member::Node | Member::AddedNode(_) if wish == TO_WRITE => Self::Writer,
-            Member::Node | Member::AddedNode(_) | Member::Operator => Self::Observer,
+            _ => Self::Observer,
         }
     }
 }
@@ -55,7 +55,9 @@ impl Seats {
 
     pub fn seat_observer(&self, member: Member) -> Option<OwnedSemaphorePermit> {
         let (owner, count) = match member {
-            Member::AddedNode(_) => (Some(member), MAX_OBSERVERS_OF_ADDED_NODE),
+            Member::AddedNode(_) | Member::AddedOperator(_) | Member::Reader(_) => {
+                (Some(member), MAX_OBSERVERS_OF_ADDED_MEMBER)
+            }
             _ => (None, MAX_OBSERVERS),
         };
         let seats =

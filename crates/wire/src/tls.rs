@@ -104,6 +104,12 @@ impl Credentials {
     /// Why a certificate that once passed would be refused now. A file that cannot be read is no reason.
     pub async fn objection_to(&self, certificate: CertificateDer<'static>) -> Option<rustls::Error> {
         let verify = move |bundle: &Path| {
+            // A gateway's callers hold its own node's certificate, and it has no other word of revocations.
+            let own = Identity::load(bundle)?;
+            if Identity::of(&certificate).is_ok_and(|its| its.member == own.member && its.series < own.series)
+            {
+                return Ok(Err(rustls::CertificateError::Revoked.into()));
+            }
             Ok(verifier(bundle)?.verify_client_cert(&certificate, &[], Clock::of(bundle)?.0))
         };
         self.read(verify).await.ok()?.err()

@@ -34,6 +34,7 @@ pub(super) fn merge(call: &Call) -> OnChain {
         is_unknown,
         is_being_read,
         close,
+        origin,
     } in answers(call)
     {
         all.is_misfunded |= is_misfunded;
@@ -44,6 +45,7 @@ pub(super) fn merge(call: &Call) -> OnChain {
         all.is_unknown &= is_unknown;
         all.is_being_read |= is_being_read;
         all.close = all.close.newer(close.clone());
+        all.origin = all.origin.merged(*origin);
     }
     all.is_being_read &= all.is_unknown;
     all.preimages.sort_unstable();

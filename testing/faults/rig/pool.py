@@ -134,6 +134,13 @@ class Pool:
         for name in names:
             end_group(self.processes[name])
 
+    def stop_agents(self, *hosts: int) -> None:
+        """Their replicas go on. No agent is waited for, so that `cleanup` can still end its group."""
+        for host in hosts:
+            agent = self.processes[f"host{host}"].pid
+            os.kill(agent, signal.SIGTERM)
+            until(lambda: not is_running(Path(f"/proc/{agent}")), "the agent to stop")  # noqa: B023
+
     def signal(self, host: int, number: signal.Signals) -> None:
         os.killpg(self.processes[f"host{host}"].pid, number)
 

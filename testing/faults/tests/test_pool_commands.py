@@ -82,6 +82,7 @@ def test_an_adopted_cluster_keeps_its_stores_and_its_node_follows_a_move(cleanup
     ]
     pool.init([*hosts, pool.host_table(5)], cells=0)
     pool.settle()
+    succeed("certificates", "add", "alice", "--dir", cluster.folder)
     pool.offline("pool", "adopt", cluster.folder, "--installed", cluster.folder)
     for replica in ALL:
         cluster.kill(replica)
@@ -93,6 +94,7 @@ def test_an_adopted_cluster_keeps_its_stores_and_its_node_follows_a_move(cleanup
     pool.must("pool", "drain", "host0")
     pool.settle()
     require(pool.slots("host", "generation")[0] == ("host5", 1), "the adopted replica has not moved")
+    succeed("status", "--dir", pool.home / "cells" / "cell0" / "alice", "--wait", WAIT)
     pool.judge()
 
 
@@ -114,3 +116,26 @@ def test_one_command_starts_a_pool_and_its_advice_works(cleanup: ExitStack) -> N
     until(lambda: re.search(r"host0 +a +drained", succeed(*status)), "the drain")
     up.send_signal(signal.SIGINT)
     require(up.wait(PATIENCE) == 0 and "cannot read" in run(*status).stderr, "it has not cleaned up")
+
+
+def test_a_stolen_bundle_of_the_pools_operator_is_shut_out_of_the_cell_and_of_etcd(
+    cleanup: ExitStack,
+) -> None:
+    pool = Pool(cleanup).start(hosts=5, cells=1)
+    stolen = shutil.copytree(pool.home / "operator", pool.folder / "stolen")
+    pool.offline("certificates", "revoke", "operator", "--cell", "cell0")
+    require("is revoked" in run("status", "--cell", "cell0", "--dir", stolen).stdout, "the cell admits it")
+    succeed("pool", "pause", "--dir", stolen)
+
+    pool.offline("pool", "renew", "--new-etcd-authority")
+    pool.end("etcd0", "placer0")
+    shutil.rmtree(pool.folder / "etcd0")
+    pool.start_etcd()
+    pool.start_placer()
+    pool.stop_agents(*ALL)
+    pool.start_agents(*ALL)
+    pool.settle()
+    shutil.copy(pool.home / "operator" / "trusted.pem", stolen)
+    require(run("pool", "pause", "--dir", stolen).returncode != 0, "etcd admits it")
+    require("stored on 5" in pool.must("certificates", "list", "--cell", "cell0"), "it is not listed")
+    pool.judge()

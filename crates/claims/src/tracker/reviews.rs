@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use channel::ChannelName;
-use quorum::{Channel, Intent, Seal, Spender, Time, doubled};
+use quorum::{Cause, Channel, Intent, Seal, Spender, Time, doubled};
 
 use crate::Command;
 use crate::engine::{Engine, Purpose};
@@ -210,21 +210,23 @@ impl Engine {
         match concern {
             // The view alone decides: our own record may hold a tail that is junk.
             Concern::Due if trusted && self.is_close_due(view) => {
-                let cause =
-                    if view.seal.is_some() { "its close is overdue" } else { "an HTLC is near its deadline" };
-                self.chronicle.note_cause(id, cause);
+                let cause = if view.seal.is_some() { Cause::Overdue } else { Cause::HtlcDeadline };
                 let htlcs = closing_htlcs(view, self.tracker.late_htlcs(id), self.forecast.rush);
                 let due =
                     htlcs.filter(|(due, _)| *due <= height && view.seal.is_none()).map(|(_, htlc)| *htlc);
-                self.command(Command::FreezeDue(id, Intent::unasked(height + PROMPT), due.collect()))
+                self.command(Command::FreezeDue(
+                    id,
+                    Intent::unasked(height + PROMPT).because(cause),
+                    due.collect(),
+                ))
             }
             Concern::Uninformed | Concern::Unsealed if self.needs_freeze(view) => {
                 let freeze = if self.knows_close(id) { Command::FreezeClosed } else { Command::Freeze };
-                self.command(freeze(id, Intent::unasked(height + AFTER_REORG)))
+                self.command(freeze(id, Intent::unasked(height + AFTER_REORG).because(Cause::FundingSpent)))
             }
             Concern::Abandoned if trusted && self.tracker.fundings.is_abandoned(view) => {
-                self.chronicle.note_cause(id, "it was never funded");
-                let forced = Command::Freeze(id, Intent::unasked(height + LEISURELY));
+                let forced =
+                    Command::Freeze(id, Intent::unasked(height + LEISURELY).because(Cause::Unfunded));
                 self.command(if is_empty_for_good(view) { Command::Prune(id) } else { forced });
             }
             Concern::Resolved if trusted => {

@@ -378,6 +378,8 @@ impl Task {
         self.orders.retain(|order| order.intent(core, state).map(|intent| asked.push(intent)).is_some());
         self.undated = asked.iter().copied().filter(|intent| !intent.is_dated()).reduce(Intent::merged);
         let intent = asked.into_iter().reduce(Intent::merged)?;
+        // A later order must not take the place of the one that forced the close.
+        let intent = view.origin().forced.map_or(intent, |first| intent.because(first));
         self.has_closed &= self.wanted.is_some();
         if proof_wait::hold(core, &view, intent) && !self.has_closed {
             self.wanted = None;

@@ -65,6 +65,7 @@ impl Findings {
         let is_blind = !chain.reachable && !chain.alarms.is_empty();
         found.is_being_read = found.is_unknown && is_sealed && !is_blind;
         found.close = self.close(chain, &core.record(id));
+        found.origin = core.record(id).origin();
         found
     }
 

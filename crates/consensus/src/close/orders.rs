@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::ChannelState;
-use quorum::{Answer, Channel, CloseKind, Head, Intent, Refusal};
+use quorum::{Answer, Cause, Channel, CloseKind, Head, Intent, OperatorName, Refusal};
 
 use crate::{
     core::Core,
@@ -27,11 +27,24 @@ pub(crate) struct Order {
     asker: Head,
     within_blocks: u32,
     kind: CloseKind,
+    cause: Cause,
 }
 
 impl Order {
-    pub fn new(reply: ReplyTo, asker: Head, within_blocks: u32, kind: CloseKind) -> Self {
-        Self { reply, stage: Stage::New, asker, within_blocks, kind }
+    /// `operator` and the node in `asker` are from the certificate.
+    pub fn new(
+        reply: ReplyTo,
+        asker: Head,
+        within_blocks: u32,
+        kind: CloseKind,
+        operator: Option<OperatorName>,
+    ) -> Self {
+        let cause = match (asker.node, &kind) {
+            (None, _) => operator.map_or(Cause::Unknown, Cause::Operator),
+            (Some(_), CloseKind::Unasked) => Cause::NodeForPeer,
+            (Some(_), _) => Cause::Node,
+        };
+        Self { reply, stage: Stage::New, asker, within_blocks, kind, cause }
     }
 
     pub fn reach(&mut self, stage: Stage) {
@@ -64,7 +77,7 @@ impl Order {
             core.answer_now(self.reply, Answer::Behind);
             return None;
         };
-        let intent = self.kind.within(self.within_blocks);
+        let intent = self.kind.within(self.within_blocks).because(self.cause);
         Some(if height == 0 { intent } else { intent.dated(height) })
     }
 

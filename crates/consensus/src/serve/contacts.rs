@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use channel::NodeId;
-use quorum::{NodeContact, NodeReport, Promises, Time};
+use quorum::{Address, NodeContact, NodeReport, OperatorName, Promises, Time};
 use rustc_hash::FxHashMap;
 
 use crate::Replica;
@@ -20,6 +20,7 @@ pub(crate) struct Contacts {
     by_node: FxHashMap<NodeId, Contact>,
     /// As if all were one node.
     any: Contact,
+    pub operators: FxHashMap<Address, OperatorName>,
 }
 
 #[derive(Default)]
@@ -84,6 +85,14 @@ impl Replica {
         if is_first && !self.core.image.added_nodes.contains_key(&node) {
             self.core.effects.now.push(crate::Action::Notify(crate::Notice::AddedNode(node)));
         }
+    }
+
+    /// The name in the certificate of the operator on this connection, or `None` once that has ended.
+    pub fn name_operator(&mut self, at: Address, name: Option<OperatorName>) {
+        match name {
+            Some(name) => self.contacts.operators.insert(at, name),
+            None => self.contacts.operators.remove(&at),
+        };
     }
 
     /// A ping has come from the node's writer. Only the shell can tell that from an operator's.

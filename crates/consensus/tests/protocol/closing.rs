@@ -1,5 +1,7 @@
 //! What a client is told about a close must stay true whichever two replicas are then lost.
 
+use quorum::{Cause, OperatorName};
+
 use crate::bench::prelude::*;
 use crate::bench::*;
 
@@ -281,7 +283,7 @@ fn a_close_that_nobody_ordered_stays_so_though_no_replica_knows_the_height() {
     bench.wait(2000);
     bench.run(0, Operation::CloseUnordered { channel: A, within_blocks: 6 }).unwrap();
     bench.wait(100);
-    assert_eq!(intent(&bench, 0).dated(HEIGHT), Intent::unasked(HEIGHT + 6));
+    assert_eq!(intent(&bench, 0).dated(HEIGHT), Intent::unasked(HEIGHT + 6).because(Cause::NodeForPeer));
 }
 
 #[test]
@@ -350,4 +352,36 @@ fn a_second_order_while_no_height_is_known_gets_its_own_blocks_and_no_fewer() {
             intent(&bench, 0)
         );
     }
+}
+
+#[test]
+fn a_later_order_does_not_replace_the_first_in_the_story() {
+    let mut bench = Bench::new();
+    bench.run(0, FORCED).unwrap();
+    bench.writers.push(Writer::new(Role::Operator, 99, bench.now));
+    let operator = bench.writers.len() - 1;
+    for replica in bench.replicas.iter_mut().flatten() {
+        replica.name_operator(Address::Client(operator as u64), OperatorName::new("alice"));
+    }
+    bench.wait(200);
+    bench.run(operator, Operation::Close { channel: A, within_blocks: 1, closing: None }).unwrap();
+    bench.wait(500);
+    assert!(replicas().all(|index| {
+        let intent = intent(&bench, index);
+        intent.height() == HEIGHT + 1 && intent.origin().forced == Some(Cause::Node)
+    }));
+}
+
+#[test]
+fn replicas_come_to_agree_on_one_of_two_orders_that_raced() {
+    let mut bench = Bench::new();
+    bench.run(0, FORCED).unwrap();
+    bench.wait(500);
+    let alice = Cause::Operator(OperatorName::new("alice").unwrap());
+    let seal = Seal { ballot: Ballot::default(), intent: intent(&bench, 0).because(alice), choice: None };
+    bench.kill(0);
+    bench.disks[0].image.apply(Change::Seal { channel: A, seal });
+    bench.start(0, Condition::Witnessed);
+    bench.wait(3000);
+    assert!(replicas().all(|index| bench.record(index, A).origin().forced == Some(alice)));
 }

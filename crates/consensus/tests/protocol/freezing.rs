@@ -126,7 +126,8 @@ fn a_tombstone_spreads_and_the_id_is_never_used_again() {
     bench.replicas[3].as_mut().unwrap().prune(A);
     bench.wait(500);
     let facts = vec![Fact::Ending { holder_count: 1, payment: bench.signer().basepoints(A).payment }];
-    let tombstone = Channel { facts, ..Channel::tombstone(A) };
+    let origin = quorum::Origin { was_cooperative: false, forced: Some(quorum::Cause::Node) };
+    let tombstone = Channel { facts, story: quorum::PackedStory::of(origin, None), ..Channel::tombstone(A) };
     assert!(replicas().all(|index| *bench.record(index, A) == tombstone));
     let step = bench.peers[&A].state().step(bench.signer().commitment_point(A, 0));
     let new = bench.new_writer();

@@ -73,8 +73,7 @@ impl Folder {
         let cell = self.next_cell(first.try_into().expect("the layout was checked"))?;
         let home = self.cell(&cell.name);
         ensure!(!home.exists(), "{} is in the way", home.display());
-        let nodes = wire::added_nodes(cluster)?.into_iter().map(Member::AddedNode);
-        for name in Member::all().chain(nodes).map(|member| member.to_string()) {
+        for name in wire::members(cluster)?.iter().map(Member::to_string) {
             copy_files(&cluster.join(&name), &home.join(&name), 0)?;
         }
         copy_files(&cluster.join(super::AUTHORITY), &home.join(super::AUTHORITY), 1)?;
@@ -144,9 +143,8 @@ impl Folder {
     pub(super) fn update_cells(&self) -> Result<()> {
         let common = self.layout.cluster_file()?;
         for cell in &self.layout.cells {
-            let nodes = wire::added_nodes(&self.cell(&cell.name))?.into_iter().map(Member::AddedNode);
-            let bundles =
-                Member::all().chain(nodes).map(|member| self.cell(&cell.name).join(member.to_string()));
+            let home = self.cell(&cell.name);
+            let bundles = wire::members(&home)?.into_iter().map(|member| home.join(member.to_string()));
             for path in bundles.map(|bundle| bundle.join(CLUSTER_FILE)).filter(|path| path.exists()) {
                 let mut file = ClusterFile::load(&path)?;
                 if common.marks.is_some() {

@@ -27,18 +27,20 @@ pub(super) fn create_authority(authority: &Path) -> Result<()> {
     put(&authority.join(CERTIFICATE_FILE), &params.self_signed(&key)?.pem()).map(drop)
 }
 
-/// Gives the bundle a certificate for five years, unless it has one that is under a year old. Only a control's
-/// can serve.
+/// Gives the bundle a certificate for five years, unless it has one from this authority that is under a year old.
+/// Only a control's can serve.
 pub(super) fn certify(
     authority: &Path,
     bundle: &Path,
     name: &Name,
     serves: Option<&Control>,
 ) -> Result<bool> {
-    if time_left(&bundle.join(IDENTITY_FILE)).is_some_and(|left| left > 4 * YEAR) {
+    let trusted = read_text(&authority.join(CERTIFICATE_FILE))?;
+    if time_left(&bundle.join(IDENTITY_FILE)).is_some_and(|left| left > 4 * YEAR)
+        && read_text(&bundle.join(TRUSTED_FILE)).is_ok_and(|old| old == trusted)
+    {
         return Ok(false);
     }
-    let trusted = read_text(&authority.join(CERTIFICATE_FILE))?;
     let signer = KeyPair::from_pem(&wire::read_secret(&authority.join(KEY_FILE))?).context(KEY_FILE)?;
     let issuer = Issuer::from_ca_cert_pem(&trusted, signer).context(CERTIFICATE_FILE)?;
     let names =
@@ -48,8 +50,9 @@ pub(super) fn certify(
     params.extended_key_usages =
         [Use::ClientAuth].into_iter().chain(serves.map(|_| Use::ServerAuth)).collect();
     let key = KeyPair::generate()?;
-    put(&bundle.join(TRUSTED_FILE), &trusted)?;
-    put(&bundle.join(IDENTITY_FILE), &(params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))
+    put(&bundle.join(IDENTITY_FILE), &(params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))?;
+    // Last, since it shows whose the certificate is.
+    put(&bundle.join(TRUSTED_FILE), &trusted).map(|_| true)
 }
 
 fn time_left(identity: &Path) -> Option<time::Duration> {

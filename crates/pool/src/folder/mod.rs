@@ -88,6 +88,11 @@ impl Folder {
         self.layout.check()
     }
 
+    /// etcd can revoke no single certificate. The next [`save`](Self::save) gives every bundle a new one.
+    pub fn replace_etcd_authority(&self) -> Result<()> {
+        control::create_authority(&self.path.join(AUTHORITY))
+    }
+
     /// Renews the standbys, brings every bundle up to date, and returns the machines whose bundles have changed.
     pub fn save(&mut self, running: Option<&Overview>) -> Result<BTreeSet<Name>> {
         standbys::renew(&mut self.layout, running);

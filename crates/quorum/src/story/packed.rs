@@ -7,14 +7,23 @@ use bitcoin::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::Funding;
 
-use super::{Confirmed, ConfirmedClose, Story, TransactionKind};
+use super::{Confirmed, ConfirmedClose, Origin, Story, TransactionKind};
 
-/// Empty for no story. It is stored, so fields may only be added at the end.
+/// Goes before an origin. A story begins with its spender, which is a small number.
+const HAS_ORIGIN: u8 = 0xff;
+
+/// The origin and then the story, each if it is known. It is stored, so fields may only be added at the end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PackedStory(Box<[u8]>);
 
 impl PackedStory {
-    pub fn of(Story { close, transactions }: &Story) -> Self {
+    pub fn of(origin: Origin, story: Option<&Story>) -> Self {
+        let origin =
+            origin.is_known().then(|| borsh::to_vec(&(HAS_ORIGIN, origin)).expect("it is in memory"));
+        Self([origin, story.map(Self::pack)].into_iter().flatten().flatten().collect())
+    }
+
+    fn pack(Story { close, transactions }: &Story) -> Vec<u8> {
         let ConfirmedClose { swept_sat, fees_sat, by, number, txid, height, funding } = *close;
         let mut bytes = [&[by as u8][..], &txid, &funding.txid].concat();
         put(&mut bytes, [funding.vout.into(), funding.value_sat, height.into(), transactions.len() as u64]);
@@ -27,11 +36,22 @@ impl PackedStory {
             let later_by = one.height.wrapping_sub(height);
             put(&mut bytes, [later_by.into(), one.claimed_sat, one.swept_sat, or_zero(one.fee_sat)]);
         }
-        Self(bytes.into())
+        bytes
+    }
+
+    pub(crate) fn origin(&self) -> Origin {
+        self.parts().map(|(origin, _)| origin).unwrap_or_default()
+    }
+
+    fn parts(&self) -> Option<(Origin, &[u8])> {
+        match self.0.strip_prefix(&[HAS_ORIGIN]) {
+            Some(mut rest) => Some((Origin::deserialize(&mut rest).ok()?, rest)),
+            None => Some((Origin::default(), &self.0)),
+        }
     }
 
     pub fn unpack(&self) -> Option<Story> {
-        let bytes = &mut Some(&*self.0).filter(|bytes| !bytes.is_empty())?;
+        let bytes = &mut Some(self.parts()?.1).filter(|bytes| !bytes.is_empty())?;
         let (by, txid, funding_txid) = BorshDeserialize::deserialize(bytes).ok()?;
         let [vout, value_sat, height, count, swept_sat, fees_sat, number] = take(bytes)?;
         let (funding, height) = (Funding { txid: funding_txid, vout: vout as u16, value_sat }, height as u32);
@@ -54,8 +74,8 @@ impl PackedStory {
         self.0.is_empty()
     }
 
-    pub(crate) fn fuller(&self, other: &Self) -> Self {
-        std::cmp::max_by_key(self, other, |story| (story.unpack(), &story.0)).clone()
+    pub(crate) fn fuller(&self, other: &Self, origin: Origin) -> Self {
+        Self::of(origin, self.unpack().max(other.unpack()).as_ref())
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use client::{Birth, BootstrapError, Operator, Status};
 use quorum::Trust;
 use tokio::time::{Instant, sleep};
-use wire::{ClientConfig, Member};
+use wire::ClientConfig;
 
 use crate::{operator::Bundle, output::say};
 
@@ -40,7 +40,7 @@ pub(super) async fn with(config: &ClientConfig, wait: u32, announce: Announce) -
     let operator = Operator::connect(config).await?;
     let member = config.identity.member;
     ensure!(
-        member == Member::Operator,
+        member.role() == quorum::Role::Operator,
         "only the operator's bundle may bootstrap, and this is the {member}'s"
     );
     let deadline = Instant::now() + Duration::from_secs(wait.into());

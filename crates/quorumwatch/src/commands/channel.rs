@@ -5,7 +5,7 @@ mod on_chain;
 use anyhow::{Context, ensure};
 use channel::{Commitment, Direction};
 use client::View;
-use quorum::{ChannelBrief, HistoryReport, OnChain, Spender};
+use quorum::{ChannelBrief, HistoryReport, OnChain, Origin, Spender};
 use serde::Serialize;
 
 use self::on_chain::{Chain, Transaction};
@@ -15,6 +15,7 @@ use crate::{
     operator::{Directory, OfNode, all_channels, outpoint},
     output,
     text::{count, grouped, table},
+    words::Order,
 };
 
 #[derive(clap::Args)]
@@ -105,6 +106,9 @@ struct Details {
     lost: bool,
     /// What the cluster is working for. `None` once a close has confirmed.
     close: Option<Close>,
+    /// `None` while nobody has ordered a close.
+    #[serde(serialize_with = "as_order")]
+    order: Option<Origin>,
     transactions: Vec<Transaction>,
     commitments: Vec<CommitmentView>,
 }
@@ -176,6 +180,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         output::print(output.join("\n"))?;
     }
     Ok(())
+}
+
+fn as_order<S: serde::Serializer>(origin: &Option<Origin>, serializer: S) -> Result<S::Ok, S::Error> {
+    origin.map(Order::from).serialize(serializer)
 }
 
 fn list_table(lines: impl Iterator<Item = Line>) -> String {
@@ -268,6 +276,7 @@ impl Details {
             forked: record.is_forked(),
             in_doubt: record.is_in_doubt(),
             lost: record.is_wholly_lost(),
+            order: record.is_closing().then(|| record.origin()),
             close: intent.map(|intent| Close {
                 cooperative: intent.is_cooperative(),
                 deadline_height: intent.is_dated().then_some(intent.height()),
@@ -295,6 +304,7 @@ impl Details {
         if self.lost {
             lines.push("Lost      It is newer than the stores. Ask its peer to force-close.".to_owned());
         }
+        lines.extend(self.order.map(|origin| format!("Order     {origin}")));
         if let Some(Close { cooperative, deadline_height }) = self.close {
             let how = if cooperative { "cooperative" } else { "forced" };
             lines.push(match deadline_height {

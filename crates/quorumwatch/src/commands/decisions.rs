@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use client::{Decision, Operator, Status};
-use quorum::{MAJORITY, REPLICAS, Trust};
+use quorum::{MAJORITY, REPLICAS, Role, Trust};
 use tokio::time::{Instant, sleep};
-use wire::Member;
 
 use super::status::marks::is_vouched_for;
 use crate::{operator::Bundle, output::say, text::named};
@@ -201,7 +200,9 @@ fn obstacle_to_excluding(absent: u8, answers: &[Status]) -> Option<String> {
     let name = |statuses: &[&Status]| {
         named("replica", &Vec::from_iter(statuses.iter().map(|status| status.replica)))
     };
-    if answers.iter().any(|status| status.live_peers.contains(&absent)) {
+    if answers.is_empty() {
+        Some("no other replica takes the order (`quorumwatch status` says why)".to_owned())
+    } else if answers.iter().any(|status| status.live_peers.contains(&absent)) {
         Some(format!("replica {absent} is still running, and would rejoin at once, so stop it"))
     } else if answers.iter().filter(can_copy).count() < MAJORITY {
         Some("fewer than three other replicas are trusted, writable and of this release".to_owned())
@@ -216,7 +217,7 @@ pub(super) async fn connect(bundle: &Bundle) -> anyhow::Result<Operator> {
     let (config, operator) = bundle.connect().await?;
     let member = config.identity.member;
     ensure!(
-        member == Member::Operator,
+        member.role() == Role::Operator,
         "only the operator's bundle may decide this, and this is the {member}'s"
     );
     Ok(operator)

@@ -59,7 +59,10 @@ pub fn run(Args { action: Action::Withdraw(args) }: Args) -> anyhow::Result<()> 
     let (client, operator) = runtime.block_on(args.bundle.connect())?;
     ensure_alike(&client, &config)?;
     // A node is told only of its own channels, and the reserve is for all.
-    ensure!(client.identity.member == wire::Member::Operator, "only the operator's bundle may withdraw");
+    ensure!(
+        client.identity.member.role() == quorum::Role::Operator,
+        "only the operator's bundle may withdraw"
+    );
     let address = Address::from_script(&sweep, network)?;
     let signer = Signer::new(&Seed(config.seed.0), config.index, sweep);
     let (_keep_running, running) = watch::channel(());

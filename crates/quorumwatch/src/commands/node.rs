@@ -75,7 +75,7 @@ pub async fn run(Args { action, dir, cell }: Args) -> anyhow::Result<()> {
 }
 
 async fn connect(dir: &Path) -> anyhow::Result<Operator> {
-    let config = ClientConfig::load(&dir.join(Member::Operator.to_string()))
+    let config = ClientConfig::load(&crate::operator::bundle_at(dir))
         .context("--dir must name the folder that `init` made")?;
     Ok(Operator::connect(&config).await?)
 }

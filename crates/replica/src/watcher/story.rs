@@ -9,7 +9,7 @@ use tracing::{info, warn};
 pub fn log(channel: ChannelName, milestone: Milestone) {
     match milestone {
         Milestone::Frozen { cause, holder_number, deadline } => {
-            info!(%channel, cause, commitment = holder_number, deadline, "frozen")
+            info!(%channel, cause = cause.to_string(), commitment = holder_number, deadline, "frozen")
         }
         Milestone::FundingSpent { by, txid, height, number: commitment } => match (by, by.describe()) {
             (Spender::Revoked | Spender::Unknown, by) => {

@@ -4,7 +4,10 @@ use bitcoin::{Txid, hashes::Hash};
 use quorum::{CloseStatus, Confirmed, ConfirmedClose, Spender};
 use serde::{Serialize, Serializer};
 
-use crate::text::{grouped, table};
+use crate::{
+    text::{grouped, table},
+    words::spender,
+};
 
 #[derive(Serialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -72,7 +75,7 @@ impl Chain {
             Some(Self::Unknown) => "not_known",
             Some(Self::Unconfirmed { .. }) => "unconfirmed",
             Some(Self::Confirmed { close, .. } | Self::Buried(close)) => {
-                return [name(close.by).to_owned(), grouped(close.swept_sat), close.txid.clone()];
+                return [spender(close.by).to_owned(), grouped(close.swept_sat), close.txid.clone()];
             }
         };
         [word, "-", "-"].map(str::to_owned)
@@ -121,16 +124,6 @@ impl Transaction {
     }
 }
 
-fn name(by: Spender) -> &'static str {
-    match by {
-        Spender::Holder => "holder",
-        Spender::Counterparty => "counterparty",
-        Spender::Revoked => "revoked",
-        Spender::Cooperative => "cooperative",
-        Spender::Unknown => "unexplained",
-    }
-}
-
 fn by_name<S: Serializer>(by: &Spender, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(name(*by))
+    serializer.serialize_str(spender(*by))
 }

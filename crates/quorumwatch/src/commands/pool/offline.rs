@@ -53,7 +53,13 @@ pub enum Action {
     #[command(subcommand)]
     Cell(CellAction),
     /// Give each cell a standby in each zone again, and bring every bundle up to date
-    Renew(At),
+    Renew {
+        /// Also replace every certificate for etcd, to shut out a stolen one. etcd must then be emptied and restarted
+        #[arg(long)]
+        new_etcd_authority: bool,
+        #[command(flatten)]
+        at: At,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -125,7 +131,12 @@ pub async fn run(action: Action) -> Result<()> {
             say!("Then run `quorumwatch pool bootstrap`.")?;
             introduce(&cell, &home, &reserve)
         }
-        Action::Renew(at) => at.change(|_, _| Ok(())).await,
+        Action::Renew { new_etcd_authority: false, at } => at.change(|_, _| Ok(())).await,
+        Action::Renew { new_etcd_authority: true, at } => {
+            at.change(|folder, _| folder.replace_etcd_authority()).await?;
+            say!("Then stop etcd on every control machine, empty its data, and start it again.")?;
+            Ok(say!("Restart the placers and the agents. The cells serve throughout.").map(drop)?)
+        }
     }
 }
 

@@ -178,8 +178,12 @@ fn the_last_replica_that_watches_the_chain_may_not_fail() {
 fn a_wrong_clock_is_named() {
     const YEAR: u64 = 365 * 86_400;
     let at = |year: u64| UNIX_EPOCH + Duration::from_secs(year * YEAR);
-    let own =
-        wire::Identity { cluster: wire::ClusterId([0; 16]), member: wire::Member::Operator, expires: at(60) };
+    let own = wire::Identity {
+        cluster: wire::ClusterId([0; 16]),
+        member: wire::Member::Operator,
+        expires: at(60),
+        series: 0,
+    };
     let warnings = |here: u64, there: [u64; 5]| {
         let mut statuses = statuses("ttttt").map(Option::unwrap);
         statuses

@@ -1,10 +1,17 @@
-//! Replaces the certificates in the bundles that `init` made.
+//! Issues, revokes and replaces the certificates in the bundles that `init` made.
+
+mod revocations;
 
 use std::path::{Path, PathBuf};
 
-use wire::{IDENTITY_FILE, RotationStep, TRUSTED_FILE};
+use anyhow::Context;
+use tokio::runtime::Runtime;
+use wire::{IDENTITY_FILE, NodeName, RotationStep, TRUSTED_FILE};
 
-use crate::{output::say, text::named};
+use crate::{
+    output::say,
+    text::{named, quoted},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,6 +27,24 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Write a bundle for one more operator. No replica needs a restart
+    Add {
+        /// Up to 20 lowercase letters, digits, `-` or `_`
+        name: NodeName,
+        /// It can see the status, channels, claims and ledger, and change nothing
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// Show the members, and who has been revoked. With a bundle as --dir, added members show only once revoked
+    List,
+    /// Shut out every certificate that an operator or a node has had, and write it a new one
+    Revoke {
+        /// The name of its bundle
+        name: String,
+        /// For a node, which saves nothing from now until its host has the new file
+        #[arg(long)]
+        yes: bool,
+    },
     /// Give every member a new key and certificate. The old ones stay valid until they expire
     Renew,
     /// Take the next of three steps that replace the authority, after which old certificates are refused
@@ -31,6 +56,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let again = "\nWhen every host has them, run this command again.";
     let report = |done, next| report(done, args.cell.as_ref().map(|cell| (&*args.dir, cell)), next);
     match args.action {
+        Action::Add { name, read_only } => {
+            let bundle = wire::add_operator(&dir, name, read_only).context("no operator was added")?;
+            Ok(say!("Wrote {}. Give it to nobody else, and name it with --dir.", quoted(&bundle))
+                .map(drop)?)
+        }
+        Action::List => Runtime::new()?.block_on(revocations::list(&dir)),
+        Action::Revoke { name, yes } => Runtime::new()?.block_on(revocations::revoke(&dir, &name, yes)),
         Action::Renew => {
             wire::renew_certificates(&dir)?;
             report("Every member has a new certificate.", "")

@@ -1,0 +1,111 @@
+"""Each person has a certificate of their own, and a stolen one is contained."""
+
+import json
+import shutil
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+import quorumwatch
+
+from faults.rig.channel import Channel
+from faults.rig.cluster import ALL, PROGRAM, Cluster
+from faults.rig.waiting import PATIENCE, until
+
+
+def run(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
+    command: list[str | Path] = [PROGRAM, *arguments, "--dir", folder]
+    return subprocess.run(command, check=False, capture_output=True, text=True, timeout=2 * PATIENCE)
+
+
+def must(folder: Path, *arguments: str) -> str:
+    done = run(folder, *arguments)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def steal(cluster: Cluster, name: str) -> Path:
+    return Path(shutil.copytree(cluster.bundle(name), cluster.folder / f"stolen-{name}"))
+
+
+def refusals(stolen: Path) -> int:
+    return run(stolen, "certificates", "list").stderr.count("is revoked")
+
+
+def test_a_reader_only_looks_and_a_close_names_its_operator(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    name, reader = f"{channel.id:016x}", cluster.bundle("grafana")
+    must(cluster.folder, "certificates", "add", "alice")
+    must(cluster.folder, "certificates", "add", "grafana", "--read-only")
+    assert "taken" in run(cluster.folder, "node", "add", "alice").stderr
+    assert "at most 20" in run(cluster.folder, "certificates", "add", "a" * 21).stderr
+    assert "SERVING" in must(reader, "status")
+    assert name in must(reader, "channel", "list")
+    assert "REACHES" in must(reader, "node", "list")
+    refused = run(reader, "close", name, "--yes")
+    assert "may not" in refused.stdout + refused.stderr
+    assert run(reader, "exclude", "4").returncode != 0
+    channel.update(1_000_000)
+
+    must(cluster.bundle("alice"), "close", name, "--yes")
+    cluster.must("close", name, "--yes", "--within", "2")
+    cluster.kill(*ALL)
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+    assert json.loads(must(reader, "channel", "show", name, "--json"))["order"]["by"] == "operator:alice"
+
+
+def test_a_revocation_outlasts_restarts_a_lost_disk_and_a_renewal(cluster: Cluster) -> None:
+    stolen = steal(cluster, "operator")
+    cluster.kill(4)
+    assert "4 of the replicas" in must(cluster.folder, "certificates", "revoke", "operator")
+    cluster.kill(0, power_cut=True)
+    shutil.rmtree(cluster.data(0))
+    cluster.start(0, 4)
+    until(lambda: refusals(stolen) == 5, "peers to tell replicas 0 and 4")
+    assert "is revoked" in run(stolen, "status").stdout
+    assert "stored on 5 of 5" in must(cluster.folder, "certificates", "list")
+
+    cluster.kill(*ALL)
+    cluster.start(4)
+    until(lambda: refusals(stolen) == 1, "the lone replica's own memory")
+    must(cluster.folder, "certificates", "renew")
+    assert "stored on 1 of 5" in must(cluster.folder, "certificates", "list")
+    assert "may still work" in run(cluster.folder, "certificates", "revoke", "operator").stderr
+
+
+def test_a_replica_that_missed_a_revocation_takes_no_order_from_the_thief(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, linked=True)
+    stolen = steal(cluster, "operator")
+    cluster.kill(4)
+    must(cluster.folder, "certificates", "revoke", "operator")
+    cluster.split(4)
+    cluster.start(4)
+    until(lambda: run(stolen, "certificates", "list").returncode == 0, "replica 4 to admit it")
+
+    order = run(stolen, "exclude", "3", "--wait", "0")
+    assert "no other replica takes the order" in order.stderr
+    cluster.split()
+    until(lambda: refusals(stolen) == 5, "a peer to tell replica 4")
+
+
+def test_a_thief_who_is_connected_as_a_node_is_cut_off_and_the_channels_go_on(cluster: Cluster) -> None:
+    node = cluster.add_node("second")
+    channel, stolen, address = Channel(node), steal(cluster, "second"), cluster.free_address()
+    must(stolen, "gateway", "--allow-takeover")
+    cluster.spawn("thief", "gateway", "--dir", stolen, "--listen", address)
+    thief = quorumwatch.Writer(cluster.cleanup.enter_context(quorumwatch.connect(address, stolen)), 2)
+    until(thief.new_channel, "the thief's gateway")
+
+    assert "--yes" in run(cluster.folder, "certificates", "revoke", "second").stderr
+    assert "seed" in run(cluster.folder, "certificates", "revoke", "replica0").stderr
+    must(cluster.folder, "certificates", "revoke", "second", "--yes")
+    with pytest.raises(quorumwatch.Error):
+        thief.new_channel()
+
+    must(cluster.bundle("second"), "gateway", "--allow-takeover")
+    node.restart_gateway()
+    channel.update(1_000_000)
+    with quorumwatch.connect(node.gateway_address, stolen) as connection, pytest.raises(quorumwatch.Error):
+        quorumwatch.Writer(connection, 2).read(channel.id)
