@@ -42,7 +42,13 @@ impl Login {
 fn read_line(path: &Path) -> Result<String, Error> {
     let bytes = fs::read(path).map_err(|cause| unreadable(path, cause))?;
     match encoding_rs::UTF_8.decode(&bytes) {
-        (text, _, false) => Ok(text.trim_end_matches(['\r', '\n']).to_owned()),
+        (text, _, false) => {
+            let mut lines = text.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+            match (lines.next(), lines.next()) {
+                (only, None) => Ok(only.unwrap_or_default().to_owned()),
+                _ => Err(unreadable(path, "it has more than one line")),
+            }
+        }
         (_, encoding, true) => Err(unreadable(path, format!("it is not valid {}", encoding.name()))),
     }
 }
@@ -57,5 +63,20 @@ impl fmt::Debug for Login {
             Self::Password { user, .. } | Self::PasswordFile { user, .. } => write!(f, "user {user:?}"),
             Self::Cookie(path) => write!(f, "cookie file {path:?}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_is_the_one_line_that_is_not_blank() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read = |text: &str| fs::write(&file, text).map(|()| read_line(file.path())).unwrap();
+        for text in ["a b", "a b\n  \n", "\u{feff}\r\na b\r\n\t\r\n"] {
+            assert_eq!(read(text).unwrap(), "a b");
+        }
+        assert!(read("old\nnew\n").unwrap_err().to_string().contains("more than one line"));
     }
 }

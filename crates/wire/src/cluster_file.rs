@@ -96,6 +96,10 @@ impl ChainEntry {
         Self { url: url.into(), user: None, password_file: None, cookie_file: None }
     }
 
+    pub fn is_on_loopback(&self) -> bool {
+        url::Url::parse(&self.url).is_ok_and(|url| url.host_str().is_some_and(crate::marks::is_own))
+    }
+
     fn check(&self) -> Result<(), &'static str> {
         if self.cookie_file.is_some() && (self.user.is_some() || self.password_file.is_some()) {
             return Err("cookie_file takes the place of user and password_file, so set one or the other");

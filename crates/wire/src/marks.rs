@@ -130,7 +130,7 @@ impl ClusterFile {
     }
 }
 
-fn is_own(host: &str) -> bool {
+pub(crate) fn is_own(host: &str) -> bool {
     let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
     host == "localhost" || ip.is_ok_and(|ip| ip.is_loopback() || ip.is_unspecified())
 }

@@ -156,3 +156,10 @@ fn a_fleets_clusters_are_siblings_and_a_later_one_can_join_them() {
     fs::write(&file, format!("{only_fee} #sweep=bc1qtypo")).unwrap();
     assert_eq!(siblings(bundle).unwrap_err().cause, "line 1 does not end in a sweep address on bitcoin");
 }
+
+#[test]
+fn a_bitcoin_node_on_another_host_is_warned_of() {
+    let folder = tempfile::tempdir().unwrap();
+    let ran = init(folder.path(), |layout| layout.replace("127.0.0.1:8332", "btc.example.net:8332"));
+    assert!(ran.stderr.contains("only through a tunnel"), "{}", ran.stderr);
+}

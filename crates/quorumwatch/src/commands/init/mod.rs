@@ -3,10 +3,7 @@
 pub(super) mod systemd;
 
 use std::{
-    fs::OpenOptions,
-    io::Write,
     net::{Ipv4Addr, SocketAddr},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
@@ -14,10 +11,10 @@ use anyhow::{Context, ensure};
 use bitcoin::{Address, Network, Script, ScriptBuf, opcodes::OP_TRUE};
 use claims::Reserve;
 use signer::{Seed, Signer};
-use wire::{ClusterFile, ClusterId, Marks, Member, ReplicaEntry, SeedBytes};
+use wire::{ChainEntry, ClusterFile, ClusterId, Marks, Member, ReplicaEntry, SeedBytes};
 
 use crate::{
-    output::say,
+    output::{self, say},
     text::{count, grouped, quoted},
 };
 
@@ -38,6 +35,9 @@ pub struct Args {
     /// Print a cluster file to edit, and create nothing
     #[arg(long, conflicts_with = "layout")]
     sample_layout: bool,
+    /// Write the package's template units into the folder, and create nothing else
+    #[arg(long, hide = true, conflicts_with = "layout")]
+    packaged_units: bool,
     /// How many channels the recommended fee reserve should cover
     #[arg(long, default_value_t = 1_000)]
     channels: u32,
@@ -47,6 +47,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.sample_layout {
         say!("{}", SAMPLE_LAYOUT.trim_end())?;
         return Ok(());
+    }
+    if args.packaged_units {
+        let write = |(name, text)| {
+            let path = args.dir.join(name);
+            std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+        };
+        return systemd::packaged_units()?.into_iter().try_for_each(write);
     }
     // Everything that can be refused is refused before the first file is written.
     let mut clusters = Vec::new();
@@ -79,10 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn create(args: Args, layout: ClusterFile, units: Vec<Unit>) -> anyhow::Result<()> {
     let cluster = wire::provision(&layout, &args.dir)?;
     for Unit { path, text } in &units {
-        let path = args.dir.join(path);
-        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        wire::write_private(&args.dir.join(path), text)?;
     }
 
     say!("Created cluster {cluster} on {} in {}\n", layout.network, args.dir.display())?;
@@ -95,9 +99,17 @@ fn create(args: Args, layout: ClusterFile, units: Vec<Unit>) -> anyhow::Result<(
         if let Some(file) = &layout.chain.password_file {
             say!("Put Bitcoin Core's RPC password in {file:?} in each replica's bundle.")?;
         }
+        warn_of_distant_nodes(
+            layout.replicas.iter().map(|entry| entry.chain.as_ref().unwrap_or(&layout.chain)),
+        );
         print_marks(&layout, "replica")?;
         say!("If you have made other clusters for this chain, run `quorumwatch siblings` on them all.")?;
         say!("Copy each bundle to {}/ on its host, and enable the unit in it.", systemd::BUNDLES)?;
+        if systemd::fits_packaged_units(&layout) {
+            say!(
+                "With the package, enable quorumwatch-replica@replicaN or quorumwatch-gateway@node instead."
+            )?;
+        }
         say!("When all five run: quorumwatch bootstrap --dir {}", quoted(&args.dir.join("operator")))?;
     }
     Ok(())
@@ -139,7 +151,7 @@ fn real_layout(file: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
         .with_context(|| file.display().to_string())?;
     let cluster = layout.clone();
     let path = format!("{}/quorumwatch-gateway.service", Member::Node);
-    let mut units = vec![Unit { path, text: systemd::gateway_unit() }];
+    let mut units = vec![Unit { path, text: systemd::gateway_unit(&Member::Node.to_string()) }];
     for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
         check_addresses(entry).with_context(|| format!("{}: {member}", file.display()))?;
         systemd::place_folders(entry, member);
@@ -187,8 +199,18 @@ fn print_bundles(layout: &ClusterFile) -> anyhow::Result<()> {
     }
     say!("  node/       for the routing node, or its gateway")?;
     say!("  operator/   for bootstrap, status, channel and close")?;
-    say!("  authority/  for no host; keep it offline, to rotate certificates")?;
+    say!("  authority/  for no host; keep it offline, to issue and revoke certificates")?;
     Ok(())
+}
+
+pub(super) fn warn_of_distant_nodes<'a>(mut nodes: impl Iterator<Item = &'a ChainEntry>) {
+    if let Some(distant) = nodes.find(|node| !node.is_on_loopback()) {
+        output::note(format!(
+            "warning: Bitcoin Core's RPC is plain HTTP, so reach {} and its like only through a tunnel. \
+             Anyone on the path can read the password, and hide transactions.",
+            distant.url
+        ));
+    }
 }
 
 pub(super) fn print_marks(layout: &ClusterFile, member: &str) -> anyhow::Result<()> {

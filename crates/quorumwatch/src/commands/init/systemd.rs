@@ -1,4 +1,4 @@
-//! The systemd units that go into the bundles of real hosts.
+//! The systemd units that go into the bundles of real hosts, and into the package.
 
 use std::{
     collections::BTreeSet,
@@ -13,9 +13,10 @@ pub const BUNDLES: &str = "/etc/quorumwatch";
 pub const HOST_BUNDLE: &str = "/etc/quorumwatch/host";
 pub const CONTROL_BUNDLE: &str = "/etc/quorumwatch/control";
 const AGENT_CGROUP: &str = "/sys/fs/cgroup/system.slice/quorumwatch-agent.service";
-const PROGRAMS: &str = "/usr/local/bin";
 const STATE: &str = "/var/lib";
 const RUNTIME: &str = "/run";
+/// The sample layout's.
+const DURABLE_WITNESS: &str = "/mnt/witness/quorumwatch";
 
 /// The service sees its own, empty ones in place of these.
 const HIDDEN: [&str; 5] = ["/tmp", "/var/tmp", "/home", "/root", "/run/user"];
@@ -54,16 +55,49 @@ SystemCallFilter=@system-service
 
 /// Puts a replica's data and witness where systemd manages them, unless the layout chose other places.
 pub fn place_folders(entry: &mut ReplicaEntry, member: Member) {
-    entry.data.get_or_insert_with(|| format!("{STATE}/quorumwatch/{member}").into());
-    entry.witness.get_or_insert_with(|| format!("{RUNTIME}/quorumwatch/{member}").into());
+    let [data, witness, _] = usual_folders(&member.to_string());
+    entry.data.get_or_insert(data);
+    entry.witness.get_or_insert(witness);
+}
+
+fn usual_folders(instance: &str) -> [PathBuf; 3] {
+    let within = |parent| format!("{parent}/quorumwatch/{instance}").into();
+    [within(STATE), within(RUNTIME), DURABLE_WITNESS.into()]
+}
+
+/// Whether the package's units let every replica write where this layout has it write.
+pub fn fits_packaged_units(cluster: &ClusterFile) -> bool {
+    let fits = |(entry, member): (&ReplicaEntry, Member)| {
+        [&entry.data, &entry.witness, &entry.durable_witness].map(Clone::clone)
+            == usual_folders(&member.to_string()).map(Some)
+    };
+    !matches!(cluster.marks_in(Path::new("")), Some(Marks::Folder(_)))
+        && cluster.replicas.iter().zip(Member::all()).all(fits)
+}
+
+/// The package's template units, by their names. An instance is named after its bundle.
+pub fn packaged_units() -> anyhow::Result<[(&'static str, String); 2]> {
+    // No folder may have a percent sign.
+    const STAND_IN: &str = "INSTANCE";
+    let [data, witness, durable_witness] = usual_folders(STAND_IN);
+    let replica = replica_unit_with(folders(Some(&data), Some(&witness), &durable_witness)?, STAND_IN);
+    let template = |unit: String| unit.replace(STAND_IN, "%i").replace("ExecStart=", "ExecStart=/usr/bin/");
+    Ok([
+        ("quorumwatch-replica@.service", template(replica)),
+        ("quorumwatch-gateway@.service", template(gateway_unit(STAND_IN))),
+    ])
 }
 
 pub fn replica_unit(cluster: &ClusterFile, entry: &ReplicaEntry, member: Member) -> anyhow::Result<String> {
     let bundle = bundle(member);
-    let mut lines = folders_of(entry, &bundle)? + &folder_of_marks(cluster, &bundle)?;
+    let lines = folders_of(entry, &bundle)? + &folder_of_marks(cluster, &bundle)?;
+    Ok(replica_unit_with(lines, &member.to_string()))
+}
+
+fn replica_unit_with(mut lines: String, instance: &str) -> String {
     lines +=
         &format!("# It has moved to another host.\nRestartPreventExitStatus={}\n", wire::EXIT_SUPERSEDED);
-    Ok(unit(&member.to_string(), &ours("quorumwatch-server", &bundle), &lines))
+    unit(instance, &ours("quorumwatch-server", &bundle(instance)), &lines)
 }
 
 pub fn agent_unit(
@@ -160,21 +194,25 @@ fn optional(folder: &str) -> String {
     (mount(folder) + &create(folder)).replace("ExecStartPre=+", in_time) + &writable(folder, "-")
 }
 
-pub fn gateway_unit() -> String {
-    let folders = format!(
-        "# It writes the cluster's birth there. `backup` may be a link to another disk.\n\
+pub fn gateway_unit(instance: &str) -> String {
+    let lines = format!(
+        "Environment=\"OPTIONS=--metrics 127.0.0.1:9771\"\n\
+         # For other options, such as OPTIONS=\"--listen 127.0.0.1:9780\" beside another gateway.\n\
+         EnvironmentFile=-/etc/default/quorumwatch-{instance}\n\
+         # It writes the cluster's birth there. `backup` may be a link to another disk.\n\
          ReadWritePaths={0}\nReadWritePaths=-{0}/backup\n",
-        bundle(Member::Node).display()
+        bundle(instance).display()
     );
-    unit("gateway", &ours("quorumwatch gateway", &bundle(Member::Node)), &folders)
+    unit("gateway", &(ours("quorumwatch gateway", &bundle(instance)) + " $OPTIONS"), &lines)
 }
 
-pub fn bundle(member: Member) -> PathBuf {
+pub fn bundle(member: impl ToString) -> PathBuf {
     Path::new(BUNDLES).join(member.to_string())
 }
 
+/// systemd looks for the program in /usr/local/bin, and then in /usr/bin.
 fn ours(command: &str, bundle: &Path) -> String {
-    format!("{PROGRAMS}/{command} --dir {}", bundle.display())
+    format!("{command} --dir {}", bundle.display())
 }
 
 fn unit(name: &str, command: &str, folders: &str) -> String {

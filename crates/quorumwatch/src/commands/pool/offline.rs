@@ -164,6 +164,7 @@ fn init(dir: &Path, file: &Path, cells: u16, reserve: &Reserve) -> Result<()> {
         introduce(&cell.name, &dir.join(pool::CELLS).join(&cell.name), reserve)?;
     }
     say!("\nBack up {} now. Copy each bundle to its machine, and enable the units in it.", dir.display())?;
+    init::warn_of_distant_nodes(folder.layout().slots.iter().map(|slot| &slot.chain));
     if let Some(cell) = folder.layout().cells.first() {
         init::print_marks(&file_of(&dir.join(pool::CELLS).join(&cell.name))?, "host")?;
     }
