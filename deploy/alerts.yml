@@ -1,5 +1,5 @@
 # Prometheus alert rules for replicas that are scraped as job "quorumwatch". The label `cluster` tells clusters apart.
-# docs/operations.md says what each metric means, and docs/runbook.md what to do.
+# A replica's /metrics says what each metric means, and docs/runbook.md what to do.
 groups:
   - name: quorumwatch
     rules:
@@ -133,7 +133,7 @@ groups:
 
       - alert: QuorumwatchMarksLapsed
         expr: count by (cluster) (quorumwatch_marks_lapsed == 1 and quorumwatch_trusted == 1) >= 3
-        for: 2m
+        for: 30s
         labels: {severity: page}
         annotations:
           summary: The marks of {{ $value }} replicas have lapsed, so a blackout would wait for an operator.
@@ -185,6 +185,80 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes over 50 ms for one flush in a hundred."
           action: Updates will wait for this disk if two others fail. Replace it.
+
+      - alert: QuorumwatchUpdatesWaitForDisks
+        expr: >
+          quorumwatch_disk_flush_seconds >= 0.2
+          and on (cluster) (sum by (cluster) (quorumwatch:saving * (quorumwatch_disk_flush_seconds < bool 0.2)) < 3)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} takes {{ $value | humanizeDuration }} to flush, and fewer than three disks are quick."
+          action: Every update waits for a slow disk. Replace it, or stop what else uses it.
+
+      - alert: QuorumwatchNodeLinksSlow
+        expr: count by (cluster, node) (quorumwatch_node_trouble{kind="slow_link"}) >= 3
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The node {{ $labels.node }} has round trips of over 200 ms to {{ $value }} replicas, so every update waits."
+          action: "`quorumwatch status` gives each link's round trip. Check the network, and the load on the node's host."
+
+      - alert: QuorumwatchNodeLinkSlow
+        expr: quorumwatch_node_trouble{kind="slow_link"}
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The node {{ $labels.node }} has a round trip of over 200 ms to {{ $labels.instance }}."
+          action: Updates will wait for this link if two other replicas fail.
+
+      - alert: QuorumwatchNodeLockedOut
+        expr: group by (cluster, node) (quorumwatch_node_trouble{kind="locked_out"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway of {{ $labels.node }} has no caller, and one has failed its TLS handshake."
+          action: Give the node's program the gateway's two .pem files, and have it connect anew.
+
+      - alert: QuorumwatchGatewayFenced
+        expr: group by (cluster, node) (quorumwatch_node_trouble{kind="gateway_fenced"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A gateway of {{ $labels.node }} refuses every call, because another writer took over."
+          action: If that was meant, stop this gateway. If not, stop the other, and start this one with --allow-takeover.
+
+      - alert: QuorumwatchNodeRevoked
+        expr: count by (cluster, node) (quorumwatch_node_trouble{kind="revoked"}) >= 3
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The writer of {{ $labels.node }} shows a revoked certificate, so it saves nothing."
+          action: Give its host the identity.pem that `certificates revoke` wrote.
+
+      - alert: QuorumwatchBackupFailing
+        expr: group by (cluster, node) (quorumwatch_node_trouble{kind="backup_failing"})
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot write its static backup, or copy it to its bucket."
+          action: The log of the node or its gateway names the cause.
+
+      # One replica alone may be copying old closes into an empty store.
+      - alert: QuorumwatchUnorderedClose
+        expr: count by (cluster, reason) (increase(quorumwatch_unordered_closes_total[30m]) > 0) >= 2
+        labels: {severity: ticket}
+        annotations:
+          summary: "A channel was forced to close, and nobody here ordered that. The reason is {{ $labels.reason }}."
+          action: "`quorumwatch channel list --phase frozen` lists the closes, and `channel show` says why each began."
+
+      # It lasts until the close is buried.
+      - alert: QuorumwatchPeerCheated
+        expr: max by (cluster) (quorumwatch_cheats) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Peers have published revoked commitments on {{ $value }} channels."
+          action: The cluster punishes them by itself. `quorumwatch channel list` shows which, and what was won.
 
       - alert: QuorumwatchDiskHung
         expr: quorumwatch_disk_hung == 1
@@ -321,7 +395,7 @@ groups:
         expr: >
           quorumwatch:replicas_saving_for_each_node < 3
           and on (cluster) quorumwatch:replicas_saving_for_node >= 3
-        for: 2m
+        for: 1m
         labels: {severity: page}
         annotations:
           summary: "The node {{ $labels.node_id }} has open channels, and reaches only {{ $value }} replicas that can save."

@@ -11,3 +11,9 @@ scrape_configs:
     static_configs:
       - targets: ["127.0.0.1:9760", "127.0.0.1:9761", "127.0.0.1:9762", "127.0.0.1:9763", "127.0.0.1:9764"]
         labels: {cluster: main}
+
+  # Only the dashboard uses it. Leave it out if no node has a gateway.
+  - job_name: quorumwatch-gateway
+    static_configs:
+      - targets: ["127.0.0.1:9771"]
+        labels: {cluster: main}

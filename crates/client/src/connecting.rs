@@ -71,7 +71,7 @@ impl Connecting {
         let client = &self.writer.thread;
         if client.backup.get().is_none() {
             let origin = Origin::new(self.identity.cluster, birth, &self.identity.member.to_string());
-            _ = client.backup.set(Keeper::start(Arc::downgrade(client), &self.backup_folder, origin)?);
+            _ = client.backup.set(Keeper::start(client, &self.backup_folder, origin)?);
         }
         Ok(self.writer.clone())
     }

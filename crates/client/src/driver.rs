@@ -185,6 +185,10 @@ impl Driver {
         self.state.lock().machine.hold_takeover();
     }
 
+    pub fn round_trips(&self) -> [Option<std::time::Duration>; quorum::REPLICAS] {
+        self.state.lock().machine.round_trips()
+    }
+
     pub fn stage_waits(&self) -> StageWaits {
         self.state.lock().machine.stage_waits().clone()
     }

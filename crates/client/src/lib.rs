@@ -35,6 +35,7 @@ mod pending;
 mod streams;
 mod tenure;
 mod thread;
+mod troubles;
 mod writer;
 
 pub use ::writer::Tidings;

@@ -67,6 +67,11 @@ impl Operator {
         })
     }
 
+    /// Has `status` and the replicas' metrics show this of the bundle's node for some seconds. It may be lost.
+    pub fn report(&self, trouble: quorum::Trouble) -> Pending<()> {
+        self.thread.submit(Operation::Report(quorum::ReplicaSet::ALL, trouble), |_| Some(Ok(())))
+    }
+
     /// Only the record of a [`view`](Self::view), whose `tail` may be undecided. One that
     /// [awaits a replica](View::awaits_replica) is refused as `NoMajority`.
     pub fn read(&self, channel: ChannelId) -> Pending<Arc<Channel>> {

@@ -19,6 +19,7 @@ use crate::{
     driver::Driver,
     inbox::{Command, Inbox},
     streams::STREAMS,
+    troubles::{self, BackupLamp},
 };
 
 /// The spare streams' handshakes stay out of a takeover's way.
@@ -43,6 +44,7 @@ pub(crate) struct Handle {
     pub directory: wire::Directory,
     /// Set once a node has taken over.
     pub backup: OnceLock<Keeper>,
+    pub backup_lamp: BackupLamp,
     /// It ends once the inbox is closed, and so does every call that still waits.
     driver: Weak<Driver>,
     inbox: Closing,
@@ -97,6 +99,10 @@ impl Handle {
                 tasks.spawn_on(task, crew.reader_of(replica));
             }
         }
+        let backup_lamp = BackupLamp::default();
+        if role.is_node() {
+            tasks.spawn_on(troubles::keep_reporting(driver.clone(), backup_lamp.clone()), crew.reader_of(0));
+        }
         let (weak, inbox) = (Arc::downgrade(&driver), Closing(driver.inbox.clone()));
         crew.take_on(driver, tasks);
         Ok(Self {
@@ -104,6 +110,7 @@ impl Handle {
             node: config.identity.member.node().unwrap_or(NodeId::FIRST),
             directory,
             backup: OnceLock::new(),
+            backup_lamp,
             driver: weak,
             inbox,
             links,

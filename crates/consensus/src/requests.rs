@@ -75,6 +75,10 @@ impl Replica {
                 // After the flush, since it confirms a removal.
                 self.core.answer(reply, Answer::Nodes(nodes));
             }
+            Request::Report(trouble) => {
+                let now = core.now;
+                self.hear_of_trouble(now, reply.node, trouble);
+            }
             Request::Events { after } => {
                 let events = self.events_after(reply.node, after);
                 self.core.answer(reply, events)

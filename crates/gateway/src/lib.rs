@@ -13,6 +13,7 @@ mod resending;
 mod service;
 mod threads;
 mod tickets;
+mod troubles;
 mod turns;
 mod uncancellable;
 
@@ -83,6 +84,7 @@ pub async fn serve(
         .prepare();
 
     let threads = threads::Threads::start()?;
+    let troubles = std::sync::Arc::new(troubles::Troubles::default());
     let write = async {
         let connected = take_over(&connecting, tenure, mark).await?;
         if let Ok(writer) = writer.get_or_init(|| connected) {
@@ -92,11 +94,13 @@ pub async fn serve(
             "the cluster has another writer, so this gateway refuses every call. To make it the writer, \
              stop the other node, run this command once with --allow-takeover, and restart the gateway"
         );
+        troubles.note_fence();
         // It stays up, since only it can tell its node.
         std::future::pending().await
     };
     tokio::select! {
-        () = listener::serve(listener, credentials, routes, threads) => Ok(()),
+        () = listener::serve(listener, credentials, routes, threads, troubles.clone()) => Ok(()),
+        never = troubles.keep_reporting(config) => never,
         failure = write => failure,
     }
 }

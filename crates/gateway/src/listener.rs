@@ -24,6 +24,7 @@ use crate::{
     calls::{Caller, Pool},
     errors,
     threads::Threads,
+    troubles::Troubles,
 };
 
 /// Callers that have not shown the node's certificate.
@@ -44,17 +45,34 @@ struct Door {
     routes: Routes,
     pool: Pool,
     threads: Threads,
+    troubles: Arc<Troubles>,
     /// Oldest first. Dropping a sender ends its connection.
     seated: Mutex<Vec<(Arc<Caller>, oneshot::Sender<Infallible>)>>,
 }
 
-pub(crate) async fn serve(listener: TcpListener, credentials: Credentials, routes: Routes, threads: Threads) {
-    let door = Arc::new(Door { credentials, routes, pool: Pool::new(), threads, seated: Mutex::default() });
+pub(crate) async fn serve(
+    listener: TcpListener,
+    credentials: Credentials,
+    routes: Routes,
+    threads: Threads,
+    troubles: Arc<Troubles>,
+) {
+    let door = Arc::new(Door {
+        credentials,
+        routes,
+        pool: Pool::new(),
+        threads,
+        troubles,
+        seated: Mutex::default(),
+    });
     let serve = move |socket, from: SocketAddr, newcomer| {
         let door = door.clone();
         async move {
             match door.serve(socket, from, newcomer).await {
-                Err(cause) if cause.is_refusal() => warn!(%from, %cause, "refused a caller"),
+                Err(cause) if cause.is_refusal() => {
+                    warn!(%from, %cause, "refused a caller");
+                    door.note_refusal();
+                }
                 ended => debug!(%from, ?ended, "a caller left"),
             }
         }
@@ -67,10 +85,16 @@ impl Door {
         // Before the handshake, whose last bytes may be held up along with the requests behind them.
         let caller = Arc::new(Caller::new(self.pool.clone()));
         let handshake = timeout(HANDSHAKE_LIMIT, self.credentials.accept_tls(socket, b"h2", &newcomer));
-        let stream = handshake.await.map_err(|_| LinkError::Silent)??;
+        let shaken = handshake.await.map_err(|_| LinkError::Silent)?;
+        // A gRPC client that does not trust our certificate hangs up without a word.
+        if shaken.is_err() && newcomer.is_speaking() {
+            self.note_refusal();
+        }
+        let stream = shaken?;
         let (peer, certificate) = self.credentials.peer_of(stream.get_ref().1)?;
         if peer.member != self.credentials.member() {
             warn!(%from, member = %peer.member, "refused a caller: the gateway serves only its own node");
+            self.note_refusal();
             let _ = timeout(HANDSHAKE_LIMIT, forbid_calls(stream)).await;
             return Ok(());
         }
@@ -79,6 +103,7 @@ impl Door {
         }
         drop(newcomer);
         let unseated = self.seat(caller.clone());
+        self.troubles.set_locked_out(false);
         let distrusted = async {
             loop {
                 sleep(RECHECK_EVERY).await;
@@ -94,6 +119,11 @@ impl Door {
             objection = distrusted => return Err(objection.into()),
         }
         Ok(())
+    }
+
+    fn note_refusal(&self) {
+        let seated = self.seated.lock().expect("no holder panics");
+        self.troubles.set_locked_out(seated.iter().all(|(_, seat)| seat.is_closed()));
     }
 
     /// A new connection always gets in, at the cost of the one that has gone longest without a saved update.

@@ -215,6 +215,8 @@ pub enum Request {
     } = 55,
     /// A node is told only of itself.
     Nodes = 70,
+    /// It gets no answer.
+    Report(crate::Trouble) = 90,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

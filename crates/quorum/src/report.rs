@@ -382,6 +382,8 @@ impl Status {
 pub struct DiskStatus {
     /// The log is not being flushed, so the replica gives no vote.
     pub is_hung: bool,
+    /// What a flush has taken over the last few seconds.
+    pub flush_ms: u32,
     /// What room is left is kept for freezes and facts.
     pub is_full: bool,
     /// The log has no spare segment, so it goes on in the reserve unless room is made.
@@ -483,6 +485,8 @@ pub struct ChainStatus {
     pub mass_close: policy::MassClose,
     /// The unpruned channels whose close has confirmed, or has no funding to spend.
     pub confirmed_closes: u64,
+    /// Those of them that the peer closed with a revoked commitment.
+    pub cheats: u64,
     /// Those of them that are buried, and wait only for fees low enough to claim something small.
     pub dormant_channels: u64,
     /// The output script of the fee wallet's address.

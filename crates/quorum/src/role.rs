@@ -86,9 +86,12 @@ impl Request {
             Self::Facts(set) => owns(&set.channel),
             Self::Settle(saved) => role.is_node() && saved.iter().all(|(channel, _)| owns(channel)),
             Self::Prove(proofs) => role.is_node() && proofs.iter().all(|proof| owns(&proof.claim().0)),
-            Self::Promise(_) | Self::Announce(_) | Self::Vouch(_) | Self::Inquire(_) | Self::Unsettled => {
-                role.is_node()
-            }
+            Self::Promise(_)
+            | Self::Announce(_)
+            | Self::Vouch(_)
+            | Self::Inquire(_)
+            | Self::Unsettled
+            | Self::Report(_) => role.is_node(),
             // The replica puts the asker's node into each name of a value.
             Self::PutValues { .. } | Self::ListValues { .. } => role.is_node(),
             Self::FetchValues(_) => role != Role::Operator,

@@ -65,6 +65,16 @@ impl Bundle {
     }
 }
 
+/// For a list, which needs no authority: the cluster's folder, or else its bundle within that of a pool's operator.
+pub fn folder_or_bundle(dir: PathBuf, cell: Option<&pool::Name>) -> anyhow::Result<PathBuf> {
+    match cell {
+        Some(cell) if !pool::Folder::is_at(&dir) => {
+            Ok(dir.join(pool::CELLS).join(&Layout::load(&dir.join(LAYOUT_FILE))?.cell(cell)?.name))
+        }
+        _ => crate::commands::pool::cluster_folder(dir, cell),
+    }
+}
+
 /// `dir` itself if it is a bundle, and otherwise the operator's in the folder that `init` made.
 pub fn bundle_at(dir: &Path) -> PathBuf {
     let is_bundle = dir.join(wire::IDENTITY_FILE).exists();

@@ -14,17 +14,14 @@ pub struct Order {
 
 impl From<Origin> for Order {
     fn from(Origin { was_cooperative, forced }: Origin) -> Self {
-        let (by, reason) = match forced {
-            Some(Cause::Operator(name)) => (format!("operator:{}", inert(name.as_str())), "ordered"),
-            Some(Cause::Node) => ("node".into(), "ordered"),
-            Some(Cause::NodeForPeer) => ("node".into(), "peer_caused"),
-            None if was_cooperative => ("node".into(), "cooperative"),
-            Some(Cause::HtlcDeadline) => ("cluster".into(), "htlc_deadline"),
-            Some(Cause::Overdue) => ("cluster".into(), "cooperative_overdue"),
-            Some(Cause::Unfunded) => ("cluster".into(), "unfunded"),
-            Some(Cause::FundingSpent) => ("cluster".into(), "funding_spent"),
-            Some(Cause::Unknown) | None => ("unknown".into(), "unknown"),
+        let by = match forced {
+            Some(Cause::Operator(name)) => format!("operator:{}", inert(name.as_str())),
+            Some(Cause::Node | Cause::NodeForPeer) => "node".into(),
+            None if was_cooperative => "node".into(),
+            Some(Cause::Unknown) | None => "unknown".into(),
+            Some(_) => "cluster".into(),
         };
+        let reason = forced.map_or(if was_cooperative { "cooperative" } else { "unknown" }, Cause::name);
         Self { by, reason, was_cooperative }
     }
 }

@@ -62,6 +62,7 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
         last_progress = progress;
         let (mut disk, gaps) = upkeep.status();
         disk.is_hung |= checks_stuck >= CHECKS_UNTIL_HUNG || replica.is_about_to_stall();
+        disk.flush_ms = replica.usual_flush_ms();
         let lag = upkeep.lag();
         (disk.is_behind, disk.is_far_behind) = (lag >= Lag::Behind, lag >= Lag::FarBehind);
         match (std::mem::replace(&mut was_hung, disk.is_hung), disk.is_hung) {

@@ -163,6 +163,10 @@ impl Handle {
         self.0.running.lock().as_ref().map(|(_, flusher)| flusher.progress())
     }
 
+    pub(crate) fn usual_flush_ms(&self) -> u32 {
+        self.0.running.lock().as_ref().map_or(0, |(_, flusher)| flusher.usual_flush().as_millis() as u32)
+    }
+
     /// Updates go on between the slices.
     pub(crate) async fn rewrite_records(&self) {
         let Some(mut snapshot) = self.drive(|machine, _| Snapshot::of(machine.image())) else { return };

@@ -67,6 +67,16 @@ impl Referee for Handle {
             }
         });
     }
+
+    fn hear_of_refusal(&self, member: Member) {
+        let Some(node) = member.node() else { return };
+        self.drive(|machine, now| {
+            if let Member::AddedNode(name) = member {
+                machine.name_node(node, name.to_string());
+            }
+            machine.hear_of_trouble(now, node, quorum::Trouble::Revoked);
+        });
+    }
 }
 
 /// Returns once the process has no slot, or `None` once the replica has stopped.

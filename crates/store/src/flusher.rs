@@ -13,6 +13,7 @@ use quorum::{Record, Write};
 use crate::{
     Result, Store,
     chores::{Chores, spawn},
+    flush_time::FlushTime,
     spacing::Spacing,
 };
 
@@ -68,6 +69,7 @@ struct Queue<T> {
     every_record: Option<(usize, Vec<Record>)>,
     /// How often the thread has come back for more.
     rounds: u64,
+    usual_flush: Duration,
 }
 
 impl<T: Send + 'static> Flusher<T> {
@@ -89,6 +91,7 @@ impl<T: Send + 'static> Flusher<T> {
                 closing: false,
                 every_record: None,
                 rounds: 0,
+                usual_flush: Duration::ZERO,
             }),
             filled: Condvar::new(),
             drained: Condvar::new(),
@@ -132,6 +135,10 @@ impl<T: Send + 'static> Flusher<T> {
         self.shared.queue.lock().rounds
     }
 
+    pub fn usual_flush(&self) -> Duration {
+        self.shared.queue.lock().usual_flush
+    }
+
     /// How many submissions and writes are waiting. With none, all that was submitted is as durable as it needs.
     pub fn pending(&self) -> usize {
         self.shared.queue.lock().pending
@@ -158,11 +165,12 @@ impl<T> Shared<T> {
         let chores = Chores::start(store.upkeep(), store.replica, store.witnesses.trusted_in.is_none());
         let (mut writes, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
         let mut counts = Vec::new();
-        let mut spacing = Spacing::new(Instant::now());
+        let (mut spacing, mut flush_time) = (Spacing::new(Instant::now()), FlushTime::new(Instant::now()));
         let (mut tend_at, mut probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
         'rounds: loop {
             let mut queue = self.queue.lock();
             (queue.pending, queue.rounds) = (queue.pending - taken, queue.rounds + 1);
+            queue.usual_flush = flush_time.usual;
             self.drained.notify_all();
             self.filled.wait_while_until(&mut queue, |queue| queue.pending == 0 && !queue.closing, tend_at);
             if queue.pending == 0 && queue.closing {
@@ -199,6 +207,7 @@ impl<T> Shared<T> {
                 // A mark flushes only the witness, which shows nothing of the store's disk.
                 if bytes > 0 {
                     observe(FlushReport { took, bytes });
+                    flush_time.note(took, start + took);
                     probe_at = Instant::now() + PROBE_EVERY;
                 }
 
@@ -212,7 +221,9 @@ impl<T> Shared<T> {
                 tend_at = now + TEND_EVERY;
             }
             if now >= probe_at {
+                let start = Instant::now();
                 store.probe()?;
+                flush_time.note(start.elapsed(), Instant::now());
                 probe_at = Instant::now() + PROBE_EVERY;
             }
             chores.wake();

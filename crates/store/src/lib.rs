@@ -11,6 +11,7 @@ mod durable_witness;
 mod entry;
 mod error;
 mod export;
+mod flush_time;
 mod flusher;
 mod frame;
 mod health;

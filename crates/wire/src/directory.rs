@@ -41,6 +41,8 @@ pub trait Referee: Send + Sync {
     /// `None` once it has stopped.
     fn greeting(&self) -> Option<Greeting>;
     fn hear(&self, from: Greeter, theirs: Greeting);
+    /// A revoked certificate of this member has been turned away.
+    fn hear_of_refusal(&self, _member: Member) {}
 }
 
 /// Clones are the same directory. The default one stores nothing.
@@ -83,6 +85,10 @@ impl Directory {
 
     pub(crate) fn revocations(&self) -> &Revocations {
         &self.0.revocations
+    }
+
+    pub(crate) fn note_refusal(&self, member: Member) {
+        self.0.referee.iter().for_each(|referee| referee.hear_of_refusal(member));
     }
 
     /// They hold at once, and are stored in the background.

@@ -264,6 +264,9 @@ impl Door {
         };
         let far = self.hear_revocations(peer, &mut stream).await?;
         if let (Far::Client(_), Err(cause)) = (&far, self.directory.revocations().check(&far)) {
+            if wish == TO_WRITE {
+                self.directory.note_refusal(peer.member);
+            }
             stream.write_u8(REVOKED).await?;
             stream.shutdown().await?;
             return Err(cause);

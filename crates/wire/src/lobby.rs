@@ -82,6 +82,11 @@ pub async fn listen<F>(
 }
 
 impl Newcomer {
+    /// False for one that only tries whether the port is open.
+    pub fn is_speaking(&self) -> bool {
+        self.lobby.lock().waiting.get(&self.number).is_some_and(|waiting| waiting.has_spoken)
+    }
+
     /// The caller has sent a whole first message, and now outranks those who have not.
     pub fn has_spoken(&self) {
         if let Some(waiting) = self.lobby.lock().waiting.get_mut(&self.number) {

@@ -112,6 +112,8 @@ pub enum Operation {
     OnChain {
         channel: ChannelName,
     },
+    /// Tells the live ones of these replicas, and ends at once.
+    Report(quorum::ReplicaSet, quorum::Trouble),
     /// The limits that new updates are held to.
     Limits,
     /// It is answered from memory, also with no majority.

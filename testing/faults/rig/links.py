@@ -1,8 +1,10 @@
-"""TCP proxies on loopback, which a test can cut or silence."""
+"""TCP proxies on loopback, which a test can cut, silence or delay."""
 
 import select
 import socket
 import threading
+import time
+from collections import deque
 from contextlib import ExitStack, suppress
 
 
@@ -14,6 +16,8 @@ class Link:
         self.is_cut = False
         # Connections stay open, and what they carry is held back.
         self.is_stalled = False
+        # Seconds that each piece takes, either way.
+        self.delay = 0.0
         self._listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0), backlog=256))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         cleanup.callback(self._end)
@@ -36,12 +40,18 @@ class Link:
             for end in (near, far):
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 readable.register(end, select.POLLIN)
+            on_the_way: deque[tuple[float, socket.socket, bytes]] = deque()
             while not self.is_cut:
-                for descriptor, _ in (nothing if self.is_stalled else readable).poll(100):
+                for descriptor, _ in (nothing if self.is_stalled else readable).poll(
+                    5 if on_the_way else 100
+                ):
                     if self.is_stalled:
                         break
                     source, sink = ways[descriptor]
                     data = source.recv(1 << 16)
                     if not data or self.is_cut:
                         return
+                    on_the_way.append((time.monotonic() + self.delay, sink, data))
+                while on_the_way and on_the_way[0][0] <= time.monotonic():
+                    _, sink, data = on_the_way.popleft()
                     sink.sendall(data)

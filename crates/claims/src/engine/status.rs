@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::Amount;
-use quorum::{ChainStatus, Event, Time};
+use quorum::{ChainStatus, Event, Spender, Time};
 use rustc_hash::FxHashSet;
 
 use super::Engine;
@@ -56,6 +56,8 @@ impl Engine {
         let pressing = self.pending.of_channels().filter(|entry| !entry.is_negligible());
         let deadlines = pressing.map(|entry| entry.deadline(self.tracker.height()));
         let waiting = self.channels.cases.values().filter(|case| case.waiting).count();
+        let cheats =
+            self.channels.cases.values().filter(|case| case.announced == Some(Spender::Revoked)).count();
         let owed = self.pending.count_owed();
         let near = self.tracker.height() + NEAR_DEADLINE;
         let at_risk = self.htlcs_at_risk();
@@ -76,6 +78,7 @@ impl Engine {
             htlc_cover_vb: self.forecast.exposure.sums().worst_vb,
             mass_close: self.forecast.mass_close,
             confirmed_closes: (self.channels.cases.len() + self.unfunded_closes()) as u64,
+            cheats: cheats as u64,
             dormant_channels: self.dormant_channels(),
             fee_script: self.fee_script.to_bytes(),
             claims_pending: (owed + waiting) as u64,

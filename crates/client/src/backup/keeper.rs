@@ -6,7 +6,7 @@ use std::{
     mem,
     path::Path,
     pin::pin,
-    sync::{Arc, Weak},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -25,7 +25,7 @@ use super::{
     refresh::Source,
     threads::{self, CHECK_EVERY},
 };
-use crate::{Error, thread::Handle};
+use crate::{Error, thread::Handle, troubles::BackupLamp};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(3600);
 /// Openings that come in a burst share a flush.
@@ -44,6 +44,7 @@ pub(super) struct Shared {
     work: Mutex<Work>,
     queued: Notify,
     written: Condvar,
+    lamp: BackupLamp,
     /// `None` during a check, and once the writer is fenced or stopped.
     checker: Mutex<Option<Checker>>,
 }
@@ -72,18 +73,19 @@ pub(crate) struct Opening {
 }
 
 impl Keeper {
-    pub fn start(client: Weak<Handle>, folder: &Path, origin: Origin) -> std::io::Result<Self> {
+    pub fn start(client: &Arc<Handle>, folder: &Path, origin: Origin) -> std::io::Result<Self> {
         let work = Work {
             unwritten: Vec::new(),
             doubtful: Vec::new(),
             state: BackupState::Unchecked,
             is_stopping: false,
         };
-        let cluster = Source(client, crate::NodeId::named(&origin.node));
+        let cluster = Source(Arc::downgrade(client), crate::NodeId::named(&origin.node));
         let file = Mutex::new(BackupFile::new(folder, origin));
         let checker = Checker { cluster, refresh_at: Instant::now(), doubtful: Vec::new() };
         let (work, checker) = (Mutex::new(work), Mutex::new(Some(checker)));
-        let shared = Arc::new(Shared { file, work, queued: Notify::new(), written: Condvar::new(), checker });
+        let (queued, written, lamp) = (Notify::new(), Condvar::new(), client.backup_lamp.clone());
+        let shared = Arc::new(Shared { file, work, queued, written, lamp, checker });
         threads::keep(Arc::downgrade(&shared), shared.clone().write())?;
         Ok(Self(shared))
     }
@@ -235,6 +237,7 @@ impl Shared {
 
     fn enter(&self, state: BackupState) {
         let before = mem::replace(&mut self.work.lock().state, state.clone());
+        self.lamp.set(self.is_failing());
         self.written.notify_all();
         match (before, state) {
             (BackupState::Failing(_), BackupState::Failing(_)) => {}

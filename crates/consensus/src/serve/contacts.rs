@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use channel::NodeId;
-use quorum::{Address, NodeContact, NodeReport, OperatorName, Promises, Time};
+use quorum::{Address, NodeContact, NodeReport, OperatorName, Promises, Time, Trouble};
 use rustc_hash::FxHashMap;
 
 use crate::Replica;
@@ -34,6 +34,8 @@ struct Contact {
     /// When the window began, and its count of saved updates then.
     window: Option<(Time, u64)>,
     updates_a_second: u64,
+    /// Each with when it was last told.
+    troubles: Vec<(Trouble, Time)>,
 }
 
 impl Contact {
@@ -95,6 +97,12 @@ impl Replica {
         };
     }
 
+    pub fn hear_of_trouble(&mut self, now: Time, node: NodeId, trouble: Trouble) {
+        let troubles = &mut self.contacts.by_node.entry(node).or_default().troubles;
+        troubles.retain(|(known, _)| known.name() != trouble.name());
+        troubles.push((trouble, now));
+    }
+
     /// A ping has come from the node's writer. Only the shell can tell that from an operator's.
     pub fn hear_node(&mut self, now: Time, node: NodeId) {
         let (contact, saved) =
@@ -121,6 +129,9 @@ impl Replica {
         let (never_heard, is_removed) = (Contact::default(), promises == Promises::REMOVED);
         let contact = self.contacts.by_node.get(&node).unwrap_or(&never_heard);
         let connected = contact.unbroken(now).map(|(first, _)| now.saturating_sub(first));
+        let lasting = contact.troubles.iter().filter(|(_, told)| now < *told + Trouble::LASTS);
+        // Once the node is back, whoever still shows the old certificate is only the thief.
+        let lasting = lasting.filter(|(trouble, _)| *trouble != Trouble::Revoked || connected.is_none());
         NodeReport {
             node,
             name: contact.name.clone(),
@@ -134,6 +145,7 @@ impl Replica {
             pruned: counts.pruned,
             updates_saved: counts.updates_saved,
             updates_a_second: connected.map_or(0, |_| contact.updates_a_second),
+            troubles: lasting.map(|(trouble, _)| *trouble).collect(),
         }
     }
 }

@@ -45,6 +45,24 @@ impl Origin {
     }
 }
 
+impl Cause {
+    /// Those of a close that neither the node nor an operator wanted.
+    pub const UNORDERED: [Self; 4] =
+        [Self::NodeForPeer, Self::HtlcDeadline, Self::Overdue, Self::FundingSpent];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Operator(_) | Self::Node => "ordered",
+            Self::NodeForPeer => "peer_caused",
+            Self::HtlcDeadline => "htlc_deadline",
+            Self::Overdue => "cooperative_overdue",
+            Self::Unfunded => "unfunded",
+            Self::FundingSpent => "funding_spent",
+            Self::Unknown => "unknown",
+        }
+    }
+}
+
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const COOPERATIVE: &str = "the node asked for a cooperative close";

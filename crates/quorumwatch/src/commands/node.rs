@@ -60,6 +60,7 @@ pub async fn run(Args { action, dir, cell }: Args) -> anyhow::Result<()> {
         Action::Add { name } if pool::Folder::is_at(&dir) => {
             super::pool::cell_for_node(&dir, cell.as_ref(), name)?
         }
+        Action::List { .. } => crate::operator::folder_or_bundle(dir, cell.as_ref())?,
         _ => super::pool::cluster_folder(dir, cell.as_ref())?,
     };
     match action {

@@ -31,4 +31,12 @@ pub(super) fn register(registry: &mut Registry, nodes: &[NodeReport]) {
         }
         registry.register(name, help, family);
     }
+    let troubles = Family::<[(&str, String); 3], Gauge>::default();
+    for node in nodes.iter().filter(|node| !node.is_removed) {
+        for kind in node.troubles.iter().map(|trouble| trouble.name().to_owned()) {
+            let labels = [("node", node.shown_name()), ("node_id", node.node.to_string()), ("kind", kind)];
+            troubles.get_or_create(&labels).set(1);
+        }
+    }
+    registry.register("node_trouble", "Present while the node has it", troubles);
 }

@@ -1,12 +1,14 @@
-//! Where an update's time on a replica goes.
+//! Where an update's time on a replica goes, and what else is counted as it happens.
 
 use prometheus_client::{
     metrics::{
         counter::Counter,
+        family::Family,
         histogram::{Histogram, exponential_buckets},
     },
     registry::Registry,
 };
+use quorum::Cause;
 use store::FlushReport;
 
 /// Clones share their counts.
@@ -17,6 +19,7 @@ pub(crate) struct Timings {
     pub job_run: Histogram,
     flush: Histogram,
     flushed_bytes: Counter,
+    unordered_closes: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 impl Default for Timings {
@@ -24,7 +27,12 @@ impl Default for Timings {
         // From 125 microseconds to 4 seconds.
         let [lock_hold, job_wait, job_run, flush] =
             [(); 4].map(|()| Histogram::new(exponential_buckets(125e-6, 2.0, 16)));
-        Self { lock_hold, job_wait, job_run, flush, flushed_bytes: Counter::default() }
+        let unordered_closes = Family::default();
+        // Each series starts at zero, or Prometheus would miss its first rise.
+        Cause::UNORDERED
+            .iter()
+            .for_each(|cause| drop(unordered_closes.get_or_create(&[("reason", cause.name())])));
+        Self { lock_hold, job_wait, job_run, flush, flushed_bytes: Counter::default(), unordered_closes }
     }
 }
 
@@ -37,8 +45,12 @@ impl Timings {
         }
     }
 
+    pub(crate) fn count_freeze(&self, cause: Cause) {
+        self.unordered_closes.get(&[("reason", cause.name())]).inspect(|count| _ = count.inc());
+    }
+
     pub(super) fn register(&self, registry: &mut Registry) {
-        let Self { lock_hold, job_wait, job_run, flush, flushed_bytes } = self.clone();
+        let Self { lock_hold, job_wait, job_run, flush, flushed_bytes, unordered_closes } = self.clone();
         registry.register(
             "lock_hold_seconds",
             "Time of one turn at the lock that every update needs",
@@ -52,5 +64,6 @@ impl Timings {
         registry.register("job_run_seconds", "Time that a worker spends on one", job_run);
         registry.register("flush_seconds", "Time to flush one batch of the log", flush);
         registry.register("flushed_bytes", "Bytes flushed to the log", flushed_bytes);
+        registry.register("unordered_closes", "Forced closes that nobody here wanted", unordered_closes);
     }
 }

@@ -131,7 +131,14 @@ fn watch(
                 tools.inbox.post(|mail| mail.reports.push(report));
             });
         }
-        milestones.into_iter().for_each(|(channel, milestone)| story::log(channel, milestone));
+        for (channel, milestone) in milestones {
+            if let claims::Milestone::Frozen { cause: quorum::Origin { forced: Some(cause), .. }, .. } =
+                milestone
+            {
+                replica.timings().count_freeze(cause);
+            }
+            story::log(channel, milestone);
+        }
         commands.iter().for_each(log);
         let mut commands = commands.into_iter();
         while commands.len() > 0 {

@@ -52,7 +52,10 @@ enum Action {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let dir = super::pool::cluster_folder(args.dir.clone(), args.cell.as_ref())?;
+    let dir = match args.action {
+        Action::List => crate::operator::folder_or_bundle(args.dir.clone(), args.cell.as_ref())?,
+        _ => super::pool::cluster_folder(args.dir.clone(), args.cell.as_ref())?,
+    };
     let again = "\nWhen every host has them, run this command again.";
     let report = |done, next| report(done, args.cell.as_ref().map(|cell| (&*args.dir, cell)), next);
     match args.action {

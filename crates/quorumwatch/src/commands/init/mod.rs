@@ -151,7 +151,7 @@ fn real_layout(file: &Path) -> anyhow::Result<(ClusterFile, Vec<Unit>)> {
         .with_context(|| file.display().to_string())?;
     let cluster = layout.clone();
     let path = format!("{}/quorumwatch-gateway.service", Member::Node);
-    let mut units = vec![Unit { path, text: systemd::gateway_unit(&Member::Node.to_string()) }];
+    let mut units = vec![Unit { path, text: systemd::gateway_unit("node") }];
     for (entry, member) in layout.replicas.iter_mut().zip(Member::all()) {
         check_addresses(entry).with_context(|| format!("{}: {member}", file.display()))?;
         systemd::place_folders(entry, member);

@@ -274,7 +274,7 @@ fn write_units(folder: &Folder) -> Result<()> {
     for cell in &layout.cells {
         pool::put(
             &folder.cell(&cell.name).join("node/quorumwatch-gateway.service"),
-            &systemd::gateway_unit(),
+            &systemd::gateway_unit("node"),
         )?;
     }
     Ok(())

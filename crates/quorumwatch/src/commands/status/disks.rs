@@ -7,6 +7,9 @@ use crate::text::{count, grouped};
 /// Most of a day of history at 3,000 updates a second. A small disk is warned of at a tenth of its size.
 const LOW_BYTES: u64 = 10 << 30;
 
+/// deploy/alerts.yml has the same.
+const SLOW_FLUSH_MS: u32 = 200;
+
 const HUNG: &str = "The log is not being flushed. Check the disk, or replace the machine.";
 const READ_ONLY: &str = "The disk is read-only, so the replica only punishes. Stop it, repair the file system, and start it again.";
 const FULL: &str =
@@ -18,6 +21,7 @@ pub fn summary(disk: &DiskStatus) -> Option<String> {
         DiskStatus { is_full: true, .. } => Some("full".to_owned()),
         DiskStatus { is_hung: true, .. } => Some("hung".to_owned()),
         _ if !disk.damaged.is_empty() => Some("damaged".to_owned()),
+        _ if disk.flush_ms >= SLOW_FLUSH_MS => Some("slow".to_owned()),
         _ => (disk.available_bytes * 100).checked_div(disk.total_bytes).map(|free| format!("{free}% free")),
     }
 }
@@ -60,7 +64,13 @@ pub fn warnings(Status { replica, disk, value_quota_percent, .. }: &Status) -> i
     let crowded = (*value_quota_percent >= 75).then(|| {
         format!("On replica {replica} a node has used {value_quota_percent}% of its quota of values. At 100% none may grow. Add disk, or have the node free some.")
     });
-    low.into_iter().chain(crowded).chain(mended).chain(no_witness)
+    let slow = (disk.flush_ms >= SLOW_FLUSH_MS).then(|| {
+        format!(
+            "Replica {replica}'s disk takes {} ms to flush. Updates wait for the third quickest disk.",
+            grouped(disk.flush_ms.into())
+        )
+    });
+    slow.into_iter().chain(low).chain(crowded).chain(mended).chain(no_witness)
 }
 
 /// The replicas whose disks keep the cluster from serving, and what to do.

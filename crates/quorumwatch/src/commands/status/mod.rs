@@ -56,9 +56,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             SystemTime::now(),
             &config.identity,
         );
+        let cheats = vitals::cheat_warning(statuses.iter().flatten());
         let cluster = config.cluster.clone().following(&operator.directory().roster());
         let mut assessment = Assessment::new(&cluster, statuses, &operator.link_errors(), args.feerate);
-        assessment.warnings.extend(clocks.into_iter().chain(nodes::warning(&nodes)));
+        assessment.warnings.extend(clocks.into_iter().chain(nodes::warnings(&nodes)).chain(cheats));
         assessment.nodes = nodes;
         assessment.warnings.extend(match operator.known_birth() {
             Ok(known) => births::mistaken(assessment.birth, known),

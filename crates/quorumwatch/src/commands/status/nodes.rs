@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use client::{NodeId, NodeReport, Operator, Status};
 use futures_util::future::join_all;
-use quorum::{MAJORITY, NodeContact};
+use quorum::{MAJORITY, NodeContact, Trouble};
 use serde::Serialize;
 
 use crate::text::{count, grouped, inert, table};
@@ -26,6 +26,13 @@ pub struct NodeView {
     pub closing: u64,
     pub closed: u64,
     pub updates_a_second: u64,
+    /// The round trip in milliseconds to each replica whose link is slow.
+    pub slow_links: BTreeMap<u8, u32>,
+    pub has_fenced_gateway: bool,
+    pub is_locked_out: bool,
+    pub is_backup_failing: bool,
+    /// Its writer shows a revoked certificate, and no other is connected.
+    pub is_revoked: bool,
     #[serde(skip)]
     contacts: BTreeMap<u8, NodeContact>,
 }
@@ -66,6 +73,14 @@ impl NodeView {
             closing: newest.closing,
             closed: newest.pruned,
             updates_a_second: all().map(|report| report.updates_a_second).max().unwrap_or(0),
+            slow_links: reports
+                .iter()
+                .filter_map(|(replica, report)| Some((*replica, report.slow_round_trip_ms()?)))
+                .collect(),
+            has_fenced_gateway: all().any(|report| report.troubles.contains(&Trouble::GatewayFenced)),
+            is_locked_out: all().any(|report| report.troubles.contains(&Trouble::LockedOut)),
+            is_backup_failing: all().any(|report| report.troubles.contains(&Trouble::BackupFailing)),
+            is_revoked: all().any(|report| report.troubles.contains(&Trouble::Revoked)),
             contacts: reports.iter().map(|(replica, report)| (*replica, report.contact)).collect(),
         }
     }
@@ -73,6 +88,41 @@ impl NodeView {
     /// A node that the cluster has yet to hear from.
     pub fn unheard(node: NodeId) -> Self {
         Self { id: node.to_string(), ..Self::default() }
+    }
+
+    fn troubles(&self) -> impl Iterator<Item = String> {
+        let name = inert(&self.name);
+        let links = self
+            .slow_links
+            .iter()
+            .map(|(replica, ms)| format!("{} ms to replica {replica}", grouped((*ms).into())));
+        let links = Vec::from_iter(links).join(", ");
+        let texts = [
+            (!links.is_empty(), format!("The links of {name:?} are slow. A round trip takes {links}.")),
+            (
+                self.has_fenced_gateway,
+                format!(
+                    "A gateway of {name:?} is fenced, because another writer took over. If that one is gone, run the gateway once with --allow-takeover, and restart it."
+                ),
+            ),
+            (
+                self.is_locked_out,
+                format!(
+                    "The gateway of {name:?} has no caller, and one has failed its TLS handshake. Give the node's program the gateway's two .pem files, and have it connect anew."
+                ),
+            ),
+            (
+                self.is_backup_failing,
+                format!("The static backup of {name:?} cannot be written or copied. Its log has the cause."),
+            ),
+            (
+                self.is_revoked,
+                format!(
+                    "The writer of {name:?} shows a revoked certificate. Give its host the new identity.pem."
+                ),
+            ),
+        ];
+        texts.into_iter().filter_map(|(holds, text)| holds.then_some(text))
     }
 
     fn is_gone(&self) -> bool {
@@ -105,7 +155,12 @@ pub fn judge_by_worst_placed(statuses: &mut [Option<Status>], nodes: &[NodeView]
     }
 }
 
-pub fn warning(nodes: &[NodeView]) -> Option<String> {
+/// A screen has room for a few.
+pub fn warnings(nodes: &[NodeView]) -> impl Iterator<Item = String> {
+    nodes.iter().flat_map(NodeView::troubles).take(10).chain(warning_of_stopped(nodes))
+}
+
+fn warning_of_stopped(nodes: &[NodeView]) -> Option<String> {
     let stopped = Vec::from_iter(nodes.iter().filter(|node| node.is_gone() || node.is_cut_off()));
     // The first line already tells of a lone node that is cut off from some replicas.
     let first = stopped.first().filter(|first| nodes.len() > 1 || first.is_gone())?;

@@ -64,6 +64,14 @@ pub fn closes_held(answered: &[&Status]) -> Option<&'static str> {
     }
 }
 
+pub fn cheat_warning<'a>(answered: impl Iterator<Item = &'a Status>) -> Option<String> {
+    let cheats = answered.map(|status| status.chain.cheats).max().filter(|cheats| *cheats > 0)?;
+    Some(format!(
+        "Peers have lately cheated on {}. `quorumwatch channel list` shows which, and what was won.",
+        count(cheats, "channel")
+    ))
+}
+
 /// `now` is this machine's clock, and `own` its certificate.
 pub fn clock_warnings(answered: &[&Status], now: SystemTime, own: &Identity) -> Vec<String> {
     let of_replicas = answered.iter().filter_map(|status| {
