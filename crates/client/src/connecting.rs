@@ -4,7 +4,6 @@ use std::{path::PathBuf, sync::Arc};
 
 use channel::{Announcement, Preimage, Signature};
 use quorum::Role;
-use wire::Identity;
 use writer::Succession;
 
 use crate::{
@@ -19,8 +18,7 @@ pub struct Connecting {
     writer: Writer,
     /// Where to remember the cluster's birth, unless it is there already.
     memory: Option<PathBuf>,
-    identity: Identity,
-    backup_folder: PathBuf,
+    config: Arc<ClientConfig>,
 }
 
 impl Connecting {
@@ -56,8 +54,7 @@ impl Connecting {
         Ok(Self {
             writer: Writer(Operator::on(thread)),
             memory: known.is_none().then_some(memory),
-            identity: config.identity,
-            backup_folder: config.backup.clone(),
+            config: Arc::new(config.clone()),
         })
     }
 
@@ -70,8 +67,11 @@ impl Connecting {
         }
         let client = &self.writer.thread;
         if client.backup.get().is_none() {
-            let origin = Origin::new(self.identity.cluster, birth, &self.identity.member.to_string());
-            _ = client.backup.set(Keeper::start(client, &self.backup_folder, origin)?);
+            let ClientConfig { bundle, identity, cluster, backup, .. } = &*self.config;
+            let origin = Origin::new(identity.cluster, birth, &identity.member.to_string());
+            let shelf =
+                cluster.backup.as_ref().map(|url| marks::Shelf::new(url, identity.cluster, cluster, bundle));
+            _ = client.backup.set(Keeper::start(client, backup, origin, shelf)?);
         }
         Ok(self.writer.clone())
     }

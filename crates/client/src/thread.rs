@@ -171,6 +171,10 @@ impl Handle {
         self.fenced.clone().wait_for(|fenced| *fenced).await.map_or(Error::Stopped, |_| Error::Fenced)
     }
 
+    pub fn fence(&self) -> watch::Receiver<bool> {
+        self.fenced.clone()
+    }
+
     pub fn link_errors(&self) -> [Option<String>; REPLICAS] {
         self.links.borrow().clone().map(|link| match link {
             LinkState::Up => None,

@@ -1,6 +1,6 @@
 //! An S3-compatible bucket.
 
-use std::{env, error::Error as StdError, iter};
+use std::{env, error::Error as StdError, iter, time::Duration};
 
 use object_store::{
     ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
@@ -40,6 +40,10 @@ impl Bucket {
         Self { url, keys_file, client: None }
     }
 
+    pub fn disconnect(&mut self) {
+        self.client = None;
+    }
+
     /// Only with keys in hand: without any, the library would ask a cloud's metadata address.
     fn connect(&self) -> Result<Client> {
         let Keys { id, secret, token } = Keys::find(&self.keys_file)?;
@@ -50,6 +54,8 @@ impl Bucket {
         // A host with no certificates installed can still speak plain HTTP.
         let is_plain = endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
         let options = ClientOptions::new().with_allow_http(is_plain).with_no_system_certificates(is_plain);
+        // Each call has a limit of its own.
+        let options = options.with_timeout_disabled();
         let mut builder = AmazonS3Builder::new()
             .with_access_key_id(id)
             .with_secret_access_key(secret)
@@ -73,18 +79,23 @@ impl Bucket {
         Ok(Client { s3: builder.build().map_err(failed)?, runtime: Some(runtime) })
     }
 
-    fn call<T>(&mut self, name: &str, call: impl AsyncFnOnce(&AmazonS3, Path) -> Result<T>) -> Result<T> {
+    pub fn call<T>(
+        &mut self,
+        name: &str,
+        limit: Duration,
+        call: impl AsyncFnOnce(&AmazonS3, Path) -> Result<T>,
+    ) -> Result<T> {
         let client = self.client.take().map_or_else(|| self.connect(), Ok)?;
         let path = Path::from(format!("{}/{name}", self.url.prefix));
-        let in_time = async { tokio::time::timeout(TIME_LIMIT, call(&client.s3, path)).await };
+        let in_time = async { tokio::time::timeout(limit, call(&client.s3, path)).await };
         let outcome = client.runtime.as_ref().expect("it is not dropped").block_on(in_time);
-        outcome.unwrap_or(Err(Error::Slow)).inspect(|_| self.client = Some(client))
+        outcome.unwrap_or(Err(Error::Slow(limit))).inspect(|_| self.client = Some(client))
     }
 }
 
 impl Backend for Bucket {
     fn get(&mut self, name: &str) -> Result<Option<Object>> {
-        self.call(name, async |s3, path| match s3.get(&path).await {
+        self.call(name, TIME_LIMIT, async |s3, path| match s3.get(&path).await {
             Ok(found) => {
                 let version = version_of(found.meta.e_tag.clone())?;
                 let bytes = match found.meta.size {
@@ -102,15 +113,17 @@ impl Backend for Bucket {
         use object_store::Error::{AlreadyExists, Precondition};
         let over = |Version(tag): &Version| UpdateVersion { e_tag: Some(tag.clone()), version: None };
         let mode = expected.map(over).map_or(PutMode::Create, PutMode::Update);
-        self.call(name, async |s3, path| match s3.put_opts(&path, bytes.to_vec().into(), mode.into()).await {
-            Ok(stored) => version_of(stored.e_tag).map(Some),
-            Err(error @ (AlreadyExists { .. } | Precondition { .. })) => unless_bucket_is_missing(error),
-            Err(error) => Err(failed(error)),
+        self.call(name, TIME_LIMIT, async |s3, path| {
+            match s3.put_opts(&path, bytes.to_vec().into(), mode.into()).await {
+                Ok(stored) => version_of(stored.e_tag).map(Some),
+                Err(error @ (AlreadyExists { .. } | Precondition { .. })) => unless_bucket_is_missing(error),
+                Err(error) => Err(failed(error)),
+            }
         })
     }
 }
 
-fn version_of(e_tag: Option<String>) -> Result<Version> {
+pub(crate) fn version_of(e_tag: Option<String>) -> Result<Version> {
     e_tag.map(Version).ok_or(Error::Unfit("gives no ETag"))
 }
 
@@ -120,7 +133,7 @@ fn unless_bucket_is_missing<T>(error: object_store::Error) -> Result<Option<T>> 
 }
 
 /// A server's refusal may echo the request, with its session token, so only its status and its code are kept.
-fn failed(error: impl StdError + 'static) -> Error {
+pub(crate) fn failed(error: impl StdError + 'static) -> Error {
     let chain = iter::successors(Some(&error as &dyn StdError), |&error| error.source());
     let cause = chain.last().expect("it has a first").to_string();
     let code = cause.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map(|(code, _)| code);

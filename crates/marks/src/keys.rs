@@ -20,6 +20,10 @@ impl KeysFile {
     pub fn of(cluster: &ClusterFile, bundle: &Path) -> Self {
         Self { path: cluster.bucket_keys_in(bundle), is_named: cluster.bucket_keys_file.is_some() }
     }
+
+    pub fn for_backups(bundle: &Path) -> Self {
+        Self { path: bundle.join("backup-keys"), is_named: false }
+    }
 }
 
 /// Not `Debug`, so that no log can show it.

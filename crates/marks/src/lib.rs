@@ -1,11 +1,14 @@
 //! Where replicas keep their marks: small objects outside the five machines, changed only by compare-and-swap.
 //!
 //! This crate knows nothing of what a mark says. Every call blocks, for a limited time.
+//!
+//! A [`Shelf`] reaches a bucket in the same way, for copies of the static backups.
 
 mod bucket;
 mod folder;
 mod keys;
 mod left_behind;
+mod shelf;
 
 use std::{
     io,
@@ -19,8 +22,8 @@ use bitcoin::Network;
 use parking_lot::Mutex;
 use wire::{ClusterFile, Marks};
 
-pub use crate::left_behind::LeftBehind;
 use crate::{bucket::Bucket, folder::Folder, keys::KeysFile};
+pub use crate::{left_behind::LeftBehind, shelf::Shelf};
 
 /// Short enough for a second try before a mark lapses.
 const TIME_LIMIT: Duration = Duration::from_secs(4);
@@ -30,8 +33,12 @@ const MOST_BYTES: u64 = 1 << 16;
 /// A put that fails may still land, at any later time. None of these holds a key.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("no answer in {} s", TIME_LIMIT.as_secs())]
-    Slow,
+    #[error("no answer in {} s", .0.as_secs())]
+    Slow(Duration),
+    #[error(
+        "these keys can write the cluster's marks, so a thief of this host could hide a rollback; give it keys for `backup` alone"
+    )]
+    KeysReachMarks,
     #[error("{0}")]
     Bucket(String),
     #[error("cannot use {}: {cause}", path.display())]
@@ -157,9 +164,10 @@ impl MarkStore {
     ) -> Result<T> {
         let (backend, (tell, told)) = (self.backend.clone(), mpsc::channel());
         thread::spawn(move || {
-            let outcome = backend.try_lock().map_or(Err(Error::Slow), |mut backend| call(&mut *backend));
+            let outcome =
+                backend.try_lock().map_or(Err(Error::Slow(TIME_LIMIT)), |mut backend| call(&mut *backend));
             _ = tell.send(outcome);
         });
-        told.recv_timeout(TIME_LIMIT + TIME_LIMIT / 8).unwrap_or(Err(Error::Slow))
+        told.recv_timeout(TIME_LIMIT + TIME_LIMIT / 8).unwrap_or(Err(Error::Slow(TIME_LIMIT)))
     }
 }

@@ -102,8 +102,8 @@ fn a_call_to_a_folder_that_hangs_ends_and_holds_up_no_later_one() {
     marks.get("a").unwrap();
     let lock = fs::File::open(root.path().join("marks/a.lock")).unwrap();
     lock.lock().unwrap();
-    assert!(matches!(marks.swap("a", None, b"late"), Err(Error::Slow)));
-    assert!(matches!(marks.get("a"), Err(Error::Slow)));
+    assert!(matches!(marks.swap("a", None, b"late"), Err(Error::Slow(_))));
+    assert!(matches!(marks.get("a"), Err(Error::Slow(_))));
     lock.unlock().unwrap();
     let found = std::iter::repeat_with(|| marks.get("a")).find_map(Result::ok).unwrap();
     assert_eq!(found.unwrap().bytes, b"late");

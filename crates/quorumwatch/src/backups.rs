@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, ensure};
 use client::{BACKUP_PREFIX, Backup, Birth, NodeId, Origin};
 use signer::{Seed, Signer};
-use wire::{ClusterId, ReplicaConfig};
+use wire::{BucketUrl, ClientConfig, ClusterId, ReplicaConfig};
 
 use crate::text::{count, quoted};
 
@@ -45,6 +45,39 @@ impl NamedBackup {
 /// For a file that cannot be read.
 pub fn node_in_name(path: &Path) -> Option<NodeId> {
     Origin::in_file_name(path.file_name()?.to_str()?).map(|(_, node)| NodeId::named(node))
+}
+
+/// Names a bucket, and not a file.
+fn is_url(path: &Path) -> bool {
+    path.to_string_lossy().contains("://")
+}
+
+/// `path` itself, or for a bucket's URL a folder under `scratch` with what the bucket holds of this cluster.
+pub fn at_hand(path: &Path, config: &ClientConfig, scratch: &Path) -> anyhow::Result<PathBuf> {
+    if !is_url(path) {
+        return Ok(path.to_owned());
+    }
+    let folder = tempfile::Builder::new().prefix("bucket-").tempdir_in(scratch)?.keep();
+    fetch(&path.to_string_lossy(), config, &folder).map(|_| folder)
+}
+
+/// Returns the files. It replaces none.
+pub fn fetch(url: &str, config: &ClientConfig, folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let parsed = BucketUrl::try_from(url.to_owned()).map_err(anyhow::Error::msg)?;
+    let (id, cannot_read) = (config.identity.cluster, || format!("cannot read the bucket {url}"));
+    let mut shelf = marks::Shelf::new(&parsed, id, &config.cluster, &config.bundle);
+    let mut names = shelf.names().with_context(cannot_read)?;
+    names.retain(|name| name.starts_with(BACKUP_PREFIX));
+    ensure!(!names.is_empty(), "the bucket {url} has no backup of cluster {id}");
+    wire::create_private_folder(folder)?;
+    let download = |name: &String| {
+        let (draft, path) = (tempfile::NamedTempFile::new_in(folder)?, folder.join(name));
+        shelf.download(name, draft.path()).with_context(cannot_read)?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(&path).with_context(|| format!("cannot create {}", quoted(&path)))?;
+        Ok(path)
+    };
+    names.iter().map(download).collect()
 }
 
 /// `path` is one backup, or a folder with those of many nodes.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use crate::{
-    Marks,
+    BucketUrl, Marks,
     files::{ConfigError, InFile, read_text, write_private},
 };
 
@@ -37,6 +37,8 @@ pub struct ClusterFile {
     pub mark_every: Duration,
     /// In AWS's format, and relative to the bundle. Defaults to `bucket-keys`.
     pub bucket_keys_file: Option<PathBuf>,
+    /// Where each node keeps a copy of its static backup.
+    pub backup: Option<BucketUrl>,
     pub limits: Limits,
     pub mass_close: MassClose,
     pub chain: ChainEntry,
@@ -148,6 +150,7 @@ struct Written {
     marks: Option<Marks>,
     mark_every_s: Option<Spanned<f64>>,
     bucket_keys_file: Option<PathBuf>,
+    backup: Option<BucketUrl>,
     limits: Option<Spanned<Limits>>,
     mass_close: Option<Spanned<MassClose>>,
     chain: ChainEntry,
@@ -166,6 +169,7 @@ impl ClusterFile {
             marks: None,
             mark_every: MARK_EVERY,
             bucket_keys_file: None,
+            backup: None,
             limits,
             mass_close: MassClose::default(),
             chain,
@@ -193,6 +197,7 @@ impl ClusterFile {
             mark_every_s: (self.mark_every != MARK_EVERY)
                 .then(|| Spanned::new(0..0, self.mark_every.as_secs_f64())),
             bucket_keys_file: self.bucket_keys_file.clone(),
+            backup: self.backup.clone(),
             limits: (self.limits != Limits::default()).then(|| Spanned::new(0..0, self.limits)),
             mass_close: (self.mass_close != MassClose::default())
                 .then(|| Spanned::new(0..0, self.mass_close)),
@@ -270,6 +275,7 @@ impl FromStr for ClusterFile {
             marks: written.marks,
             mark_every,
             bucket_keys_file: written.bucket_keys_file,
+            backup: written.backup,
             limits: limits.into_inner(),
             mass_close: mass_close.into_inner(),
             chain: written.chain,

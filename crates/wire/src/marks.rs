@@ -17,6 +17,8 @@ const KEYS_FILE: &str = "bucket-keys";
 const BESIDE_THE_BUNDLES: &str = "../marks";
 const FORMS: &str = "marks is a bucket such as \"s3://BUCKET/PREFIX?region=eu-west-1\" or \
                      \"https://HOST/BUCKET/PREFIX\", a folder that begins with / or a dot, or \"operator\"";
+const BUCKET_FORMS: &str =
+    "a bucket is written \"s3://BUCKET/PREFIX?region=eu-west-1\" or \"https://HOST/BUCKET/PREFIX\"";
 
 /// The memory outside the five machines, which tells a blackout from a rollback.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +31,8 @@ pub enum Marks {
     Folder(PathBuf),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct BucketUrl {
     written: String,
     /// `None` for AWS itself.
@@ -86,6 +89,20 @@ impl fmt::Display for Marks {
             Self::Bucket(url) => f.write_str(&url.written),
             Self::Folder(path) => path.display().fmt(f),
         }
+    }
+}
+
+impl TryFrom<String> for BucketUrl {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.trim().parse().map_err(|cause| if cause == FORMS { BUCKET_FORMS } else { cause })
+    }
+}
+
+impl From<BucketUrl> for String {
+    fn from(url: BucketUrl) -> Self {
+        url.written
     }
 }
 

@@ -3,6 +3,7 @@
 import hashlib
 import hmac
 import http.client
+import json
 import os
 import re
 import shutil
@@ -20,6 +21,8 @@ from faults.rig.waiting import until
 
 KEY_ID, SECRET = "quorumwatch", "a-secret-that-no-log-may-show"
 KEYS = {"AWS_ACCESS_KEY_ID": KEY_ID, "AWS_SECRET_ACCESS_KEY": SECRET}
+# They reach only the bucket of that name.
+BACKUPS, BACKUP_SECRET = "backups", "another-secret-that-no-log-may-show"
 SCOPE = ("us-east-1", "s3", "aws4_request")
 
 needs_weed = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS's weed is not on the PATH")
@@ -33,7 +36,15 @@ class Server:
         ]
         ports = {part: reserve_address(cleanup).split(":")[1] for part in parts}
         self.address = f"127.0.0.1:{ports['s3.port']}"
+        users = [(KEY_ID, SECRET, ["Admin", "Read", "Write", "List"])]
+        users += [(BACKUPS, BACKUP_SECRET, [f"{right}:{BACKUPS}" for right in ("Read", "Write", "List")])]
+        identities = [
+            {"name": name, "credentials": [{"accessKey": name, "secretKey": secret}], "actions": rights}
+            for name, secret, rights in users
+        ]
+        (folder / "s3.json").write_text(json.dumps({"identities": identities}))
         options = ports | {
+            "s3.config": f"{folder}/s3.json",
             "dir": str(folder),
             "ip": "127.0.0.1",
             "ip.bind": "127.0.0.1",
@@ -48,7 +59,7 @@ class Server:
         }
         command = ["weed", "server", "-s3", *(f"-{name}={value}" for name, value in options.items())]
         with open(folder / "log", "wb") as log:
-            process = subprocess.Popen(command, cwd=folder, stdout=log, stderr=log, env=os.environ | KEYS)
+            process = subprocess.Popen(command, cwd=folder, stdout=log, stderr=log)
         cleanup.callback(process.wait)
         cleanup.callback(process.kill)
 

@@ -9,6 +9,7 @@ use std::{
 };
 
 use channel::{ChannelId, Funding};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -95,6 +96,27 @@ impl BackupFile {
             file.write_all(text.as_bytes())?;
             file.sync_data()
         })
+    }
+
+    /// Adds what only that copy has. Openings go on meanwhile.
+    pub fn adopt(this: &Mutex<Self>, copy: &Path) -> io::Result<()> {
+        const LINES_AT_ONCE: usize = 1 << 12;
+        let (origin, mut lines) = (this.lock().origin.clone(), Vec::new());
+        let add = |lines: &mut Vec<Line>| {
+            let mut this = this.lock();
+            lines.retain(|line| place(&mut this.held, line).is_some_and(|(kept, _)| kept.is_none()));
+            if lines.is_empty() { Ok(()) } else { this.add(&std::mem::take(lines)).map_err(io::Error::other) }
+        };
+        format::read(copy, |_, line| match line {
+            Some(Line::Origin(its)) if its != origin => {
+                Err(io::Error::other("the copy there is another cluster's or node's, so move it away"))
+            }
+            line => {
+                lines.extend(line);
+                if lines.len() < LINES_AT_ONCE { Ok(()) } else { add(&mut lines) }
+            }
+        })?;
+        add(&mut lines)
     }
 
     /// Reads every line. Makes the file if it is missing, and writes it anew if it is damaged.

@@ -14,7 +14,7 @@ use channel::{ChannelId, ChannelParams};
 use parking_lot::{Condvar, Mutex};
 use quorum::Refusal;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
@@ -22,6 +22,7 @@ use super::{
     BackupError, BackupState, Origin,
     file::BackupFile,
     format::Line,
+    offsite::Offsite,
     refresh::Source,
     threads::{self, CHECK_EVERY},
 };
@@ -62,6 +63,8 @@ struct Work {
     /// Channels whose opening may have been saved, though no caller has heard so.
     doubtful: Vec<ChannelId>,
     state: BackupState,
+    /// Why the bucket lacks the newest copy.
+    offsite_failure: Option<String>,
     is_stopping: bool,
 }
 
@@ -73,25 +76,33 @@ pub(crate) struct Opening {
 }
 
 impl Keeper {
-    pub fn start(client: &Arc<Handle>, folder: &Path, origin: Origin) -> std::io::Result<Self> {
+    pub fn start(
+        client: &Arc<Handle>,
+        folder: &Path,
+        origin: Origin,
+        shelf: Option<marks::Shelf>,
+    ) -> std::io::Result<Self> {
         let work = Work {
             unwritten: Vec::new(),
             doubtful: Vec::new(),
             state: BackupState::Unchecked,
+            offsite_failure: None,
             is_stopping: false,
         };
         let cluster = Source(Arc::downgrade(client), crate::NodeId::named(&origin.node));
+        let offsite = shelf.map(|shelf| Offsite::new(shelf, origin.file_name()));
         let file = Mutex::new(BackupFile::new(folder, origin));
         let checker = Checker { cluster, refresh_at: Instant::now(), doubtful: Vec::new() };
         let (work, checker) = (Mutex::new(work), Mutex::new(Some(checker)));
         let (queued, written, lamp) = (Notify::new(), Condvar::new(), client.backup_lamp.clone());
         let shared = Arc::new(Shared { file, work, queued, written, lamp, checker });
-        threads::keep(Arc::downgrade(&shared), shared.clone().write())?;
+        let (writing, copying) = (shared.clone().write(), shared.clone().copy(offsite, client.fence()));
+        threads::keep(Arc::downgrade(&shared), async move { _ = tokio::join!(writing, copying) })?;
         Ok(Self(shared))
     }
 
     pub fn state(&self) -> BackupState {
-        self.0.work.lock().state.clone()
+        self.0.work.lock().overall()
     }
 
     pub fn expect(&self, id: ChannelId, params: Arc<ChannelParams>) -> Opening {
@@ -109,6 +120,17 @@ impl Keeper {
         let wait = self.0.written.wait_while_for(&mut self.0.work.lock(), is_writing, HUNG_AFTER);
         if wait.timed_out() {
             self.0.report_hang();
+        }
+    }
+}
+
+impl Work {
+    fn overall(&self) -> BackupState {
+        match (&self.state, &self.offsite_failure) {
+            (BackupState::Unchecked | BackupState::Current, Some(cause)) => {
+                BackupState::Failing(cause.clone())
+            }
+            (state, _) => state.clone(),
         }
     }
 }
@@ -169,6 +191,44 @@ impl Shared {
                 sleep(pause).await;
             }
         }
+    }
+
+    /// Until the writer stops or is fenced. Only a file that has been compared with the cluster goes out.
+    async fn copy(self: Arc<Self>, mut offsite: Option<Offsite>, fenced: watch::Receiver<bool>) {
+        while let Some(mut taken) = offsite.take() {
+            sleep(CHECK_EVERY).await;
+            if self.work.lock().is_stopping || *fenced.borrow() {
+                return;
+            }
+            let shared = self.clone();
+            offsite = Some(
+                threads::copying(move || {
+                    let is_current = shared.work.lock().state == BackupState::Current;
+                    is_current
+                        .then(|| taken.sync(&shared.file))
+                        .flatten()
+                        .inspect(|outcome| shared.note_copy(outcome));
+                    taken
+                })
+                .await,
+            );
+        }
+    }
+
+    fn note_copy(&self, outcome: &anyhow::Result<()>) {
+        let failure = outcome.as_ref().err().map(|cause| format!("its bucket: {cause}"));
+        let before = mem::replace(&mut self.work.lock().offsite_failure, failure.clone());
+        self.light_lamp();
+        match failure {
+            _ if failure == before => {}
+            Some(cause) => tracing::error!(%cause, "cannot copy the backup of channels"),
+            None => tracing::info!("the backup of channels is in its bucket again"),
+        }
+    }
+
+    fn light_lamp(&self) {
+        let work = self.work.lock();
+        self.lamp.set(matches!(work.overall(), BackupState::Failing(_)));
     }
 
     /// `None` once the keeper is gone.
@@ -237,7 +297,7 @@ impl Shared {
 
     fn enter(&self, state: BackupState) {
         let before = mem::replace(&mut self.work.lock().state, state.clone());
-        self.lamp.set(self.is_failing());
+        self.light_lamp();
         self.written.notify_all();
         match (before, state) {
             (BackupState::Failing(_), BackupState::Failing(_)) => {}

@@ -5,6 +5,7 @@
 mod file;
 mod format;
 mod keeper;
+mod offsite;
 mod refresh;
 mod threads;
 

@@ -16,11 +16,14 @@ use super::keeper::Shared;
 pub(super) const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A check waits for the cluster, so these leave as many threads for writing.
 const CHECKS_AT_ONCE: usize = 8;
+/// A bucket that hangs must not take the threads that write.
+const COPIES_AT_ONCE: usize = 4;
 
 type Newcomers = mpsc::UnboundedSender<Weak<Shared>>;
 
 static THREADS: Mutex<Option<(runtime::Handle, Newcomers)>> = Mutex::new(None);
 static CHECKS: Semaphore = Semaphore::const_new(CHECKS_AT_ONCE);
+static COPIES: Semaphore = Semaphore::const_new(COPIES_AT_ONCE);
 
 /// Runs `writing`, and checks the backup for as long as it exists.
 pub(super) fn keep(
@@ -40,11 +43,16 @@ pub(super) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
     spawn_blocking(work).await.expect("a backup's thread panicked")
 }
 
+pub(super) async fn copying<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let _place = COPIES.acquire().await;
+    blocking(work).await
+}
+
 fn start() -> io::Result<(runtime::Handle, Newcomers)> {
     let name = "quorum-backup";
     let runtime = runtime::Builder::new_current_thread()
         .enable_time()
-        .max_blocking_threads(2 * CHECKS_AT_ONCE)
+        .max_blocking_threads(2 * CHECKS_AT_ONCE + COPIES_AT_ONCE)
         .thread_name(name)
         .build()?;
     let (handle, (newcomers, arrivals)) = (runtime.handle().clone(), mpsc::unbounded_channel());

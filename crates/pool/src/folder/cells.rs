@@ -151,6 +151,7 @@ impl Folder {
                     (file.marks, file.mark_every) = (common.marks.clone(), common.mark_every);
                     file.bucket_keys_file.clone_from(&common.bucket_keys_file);
                 }
+                file.backup = common.backup.clone().or(file.backup);
                 for (index, (entry, slot)) in file.replicas.iter_mut().zip(&self.layout.slots).enumerate() {
                     let hosts = self.layout.hosts.iter().filter(|host| cell.hosts.contains(&host.name));
                     let hosts = hosts.filter(|host| host.zone == slot.zone);

@@ -9,7 +9,7 @@ use tokio::runtime::Runtime;
 use wire::SeedBytes;
 
 use crate::{
-    backups::{NamedBackup, files_at, node_in_name, of_birth},
+    backups::{NamedBackup, at_hand, fetch, files_at, node_in_name, of_birth},
     operator::{OfNode, all_channels, known_nodes},
     output::say,
     text::{count, grouped, quoted},
@@ -29,11 +29,13 @@ enum Action {
     Verify(Verify),
     /// Make a backup from the running cluster, or bring a copy up to date
     Save { folder: PathBuf },
+    /// Copy this cluster's backups out of a bucket, with the keys in the bundle's `backup-keys`
+    Fetch { url: String, folder: PathBuf },
 }
 
 #[derive(clap::Args)]
 struct Verify {
-    /// One node's file, or a folder, which needs every node's unless --node names one
+    /// One node's file, or a folder or a bucket's URL, which needs every node's unless --node names one
     path: PathBuf,
     /// Also check that the seed in this replica's bundle gives every channel's keys
     #[arg(long, value_name = "BUNDLE")]
@@ -46,7 +48,16 @@ struct Verify {
 pub fn run(Args { action, bundle }: Args) -> anyhow::Result<()> {
     let runtime = Runtime::new()?;
     match action {
-        Action::Verify(args) => runtime.block_on(verify(args, &bundle)),
+        Action::Verify(args) => {
+            let scratch = tempfile::tempdir()?;
+            let path = at_hand(&args.path, &bundle.bundle.load()?, scratch.path())?;
+            runtime.block_on(verify(Verify { path, ..args }, &bundle))
+        }
+        Action::Fetch { url, folder } => {
+            let config = bundle.bundle.load()?;
+            let files = fetch(&url, &config, &folder)?;
+            files.iter().try_for_each(|path| describe(&NamedBackup::load(path, config.identity.cluster)?))
+        }
         Action::Save { folder } => {
             let (config, operator) = runtime.block_on(bundle.connect())?;
             let own = config.identity.member.node().map(|_| config.identity.member.to_string());

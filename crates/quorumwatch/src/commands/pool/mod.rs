@@ -7,7 +7,7 @@ mod up;
 
 use std::path::PathBuf;
 
-pub(super) use offline::{cell_for_node, cluster_folder};
+pub(crate) use offline::{cell_for_node, cluster_folder};
 pub(super) use online::await_siblings;
 
 use super::block_on;

@@ -23,7 +23,7 @@ use wire::{NodeName, ReplicaConfig};
 use self::remains::Remains;
 use super::fee_wallet::{ensure_alike, is_confirmed};
 use crate::{
-    backups::signer_of,
+    backups::{at_hand, signer_of},
     channel_names::{ChannelRef, read_list},
     operator::Bundle,
     output::{self, say},
@@ -36,7 +36,7 @@ pub struct Args {
     /// Any replica's bundle, for its seed, its sweep address and its Bitcoin node
     #[arg(long, value_name = "BUNDLE")]
     replica: PathBuf,
-    /// A node's static backup, of any age, or a folder of them. May be repeated
+    /// A node's static backup, of any age, a folder of them, or a bucket's URL. May be repeated
     #[arg(long, value_name = "PATH", group = "remains")]
     backup: Vec<PathBuf>,
     /// A stopped replica's data folder, of any age, for HTLCs and penalties. May be repeated
@@ -70,14 +70,18 @@ pub struct Args {
     bundle: Bundle,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
     let config = ReplicaConfig::load(&args.replica).context("cannot read the bundle that --replica names")?;
     let runtime = Runtime::new()?;
     let (client, operator) = runtime.block_on(args.bundle.connect())?;
     ensure_alike(&client, &config)?;
     let ids = args.ids.as_deref().map(read_ids).transpose()?.unwrap_or_default();
+    let scratch = args.backup.first().map(|_| tempfile::tempdir()).transpose()?;
+    for (path, scratch) in args.backup.iter_mut().zip(scratch.iter().cycle()) {
+        *path = at_hand(path, &client, scratch.path())?;
+    }
     let remains = Remains::gather(&config, &args, operator.known_birth()?)?;
-    drop(operator);
+    drop((operator, scratch));
     ensure!(
         ids.is_empty() || remains.birth.is_some(),
         "--ids needs the cluster's birth, so write it into {:?}. The node's bundle has it in the same file",

@@ -1,0 +1,68 @@
+"""The static backup leaves the node's host by itself, and `recover` reads it where it went."""
+
+import re
+import shutil
+from contextlib import ExitStack
+from pathlib import Path
+
+from faults.rig.backups import Ruin, backup_of
+from faults.rig.bucket import BACKUP_SECRET, BACKUPS, KEY_ID, SECRET, Bucket, Server, needs_weed
+from faults.rig.channel import Channel
+from faults.rig.cluster import NODE, Cluster
+from faults.rig.scenes import peer_closes
+from faults.rig.waiting import until
+
+pytestmark = needs_weed
+
+
+def give_keys(bundle: Path, name: str = BACKUPS, secret: str = BACKUP_SECRET) -> None:
+    """As Notepad saves it."""
+    keys = bundle / "backup-keys"
+    keys.touch(0o600)
+    keys.write_text(f"\ufeff[default]\r\naws_access_key_id = {name}\r\naws_secret_access_key = {secret}\r\n")
+
+
+def test_the_copy_outlasts_the_nodes_host_and_then_the_cluster(cleanup: ExitStack) -> None:
+    server = Server(cleanup)
+    marks = Bucket(cleanup, server)
+    assert server.call("PUT", f"/{BACKUPS}")[0] == 200
+    url = f"http://{marks.link.address}/{BACKUPS}/of/ours"
+
+    def edit(cluster: Cluster) -> None:
+        for name in (NODE, "operator"):
+            file = cluster.bundle(name) / "cluster.toml"
+            file.write_text(f'marks = "{marks.url}"\nbackup = "{url}"\n{file.read_text()}')
+        give_keys(cluster.bundle("operator"))
+        give_keys(cluster.bundle(NODE), KEY_ID, SECRET)
+
+    def holds(words: str) -> bool:
+        done = cluster.command("backup", "verify", url)
+        return done.returncode == 0 and words in done.stdout
+
+    cluster = Cluster(cleanup, edit=edit)
+    first = Channel(cluster)
+    cluster.writer.name_peer(first.id, "bob@example.com:9735")
+    until(lambda: "can write the cluster's marks" in cluster.log("gateway"), "the refusal of the marks' keys")
+    until(lambda: 'backup of "node" cannot' in cluster.must("status"), "a warning")
+    assert "has no backup" in cluster.command("backup", "verify", url).stderr
+    give_keys(cluster.bundle(NODE))
+    until(lambda: holds("1 channel, 1 with the peer named"), "the first copy")
+
+    # On a new host, the cluster gives back the channel, and only the bucket the peer's name.
+    cluster.end("gateway")
+    shutil.rmtree(backup_of(cluster).parent)
+    cluster.start_gateway()
+    second, added = Channel(cluster), cluster.add_node("second")
+    give_keys(cluster.bundle("second"))
+    third = Channel(added)
+    until(lambda: holds("2 channels, 1 with the peer named"), "the copies of both nodes")
+    assert len(re.findall("holds", cluster.must("backup", "fetch", url, cluster.folder / "fetched"))) == 2
+    assert not re.search(f"{SECRET}|{BACKUP_SECRET}", cluster.log("gateway"))
+
+    cluster.end(added.gateway)
+    ruin = Ruin(cluster)
+    outputs = [peer_closes(channel) for channel in (second, third)]
+    ruin.chain.mine(2)
+    ruin.recover("--backup", url)
+    ruin.require_swept(outputs)
+    assert "bob@example.com:9735" in cluster.log("recover")
