@@ -26,4 +26,4 @@ Most came from reading the code. Each was checked against the code of d23ed0c, a
 | --- | --- |
 | The replay's checker counted a fourth block for 4 cheats of [an audit's run](audit.md#the-runs-before-030) at 3,000 updates a second. | That checker knew of no outside fault, and the audit's, which did, found them in time. Nobody traced the four. |
 | In simulated runs of a build that was never released, 9 penalties passed their budget, and five seeds missed a deadline, among them 100681389 and 100844659. | Every change shifts what a seed does, so they say nothing of another build. The seeds that failed on 0.3.0 [were traced](bugs/rare-seeds-miss-deadlines.md). |
-| The store's handling of btrfs and the systemd units may not work. | The first has no test, and the units have never run under systemd. |
+| The store's handling of btrfs and a pool's systemd units may not work. | The first has no test, and the second have never run under systemd. |

@@ -15,8 +15,8 @@ waits are noisy). All 269,901 updates were saved and no promise was broken.
 | put an old store back | 2.6 | 0.8 | 3.3 | 7.4 |
 | all five lose power, and one its disk | 3.3 | 1,056 | 2,373 | 2,475 |
 
-The drill stands in for systemd with signals, and for a reboot by deleting the witness. The units pass
-`systemd-analyze verify`, but have not run under systemd.
+The drill stands in for systemd with signals, and for a reboot by deleting the witness. The units passed
+`systemd-analyze verify`, and we took that for enough. When they first ran under systemd, [no replica started](bugs/units-never-start-on-debian-12.md).
 
 ## The witness is in /run
 

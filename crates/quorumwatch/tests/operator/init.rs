@@ -41,7 +41,7 @@ fn each_bundle_holds_only_what_its_host_needs() {
         wire::ClusterFile::load(&cluster.join("replica3/cluster.toml")).unwrap().replicas[3].witness.clone();
     assert_eq!(witness.unwrap(), Path::new("/run/quorumwatch/replica3"));
     for line in [
-        "ReadWritePaths=/var/lib/quorumwatch/replica3",
+        "ReadWritePaths=-/var/lib/quorumwatch/replica3",
         "RuntimeDirectory=quorumwatch/replica3",
         "RuntimeDirectoryPreserve=yes",
         "LogRateLimitIntervalSec=0",

@@ -112,7 +112,7 @@ pub fn agent_unit(
     let marks = cells.iter().map(|cell| folder_of_marks(cell, HOST_BUNDLE.as_ref()));
     lines.extend(marks.collect::<anyhow::Result<BTreeSet<_>>>()?);
     if let Some(logs) = host.logs.as_deref().map(plain).transpose()? {
-        lines += &(create(&logs) + &writable(&logs, ""));
+        lines += &(create(&logs) + &writable(&logs));
     }
     lines += "# The replicas outlive the agent, each in a control group of its own.\n";
     lines += "KillMode=process\nOOMPolicy=continue\nDelegate=cpu io\nDelegateSubgroup=agent\n";
@@ -134,7 +134,7 @@ pub fn placer_unit() -> String {
 pub fn etcd_unit(control: &pool::Control) -> anyhow::Result<String> {
     let data = plain(&control.data)?;
     let lines = format!("WorkingDirectory={CONTROL_BUNDLE}\n") + &mount(&data) + &create(&data);
-    Ok(unit("etcd", "etcd --config-file etcd.json", &(lines + &writable(&data, ""))))
+    Ok(unit("etcd", "etcd --config-file etcd.json", &(lines + &writable(&data))))
 }
 
 fn folders_of(entry: &ReplicaEntry, bundle: &Path) -> anyhow::Result<String> {
@@ -153,8 +153,10 @@ fn folders(data: Option<&Path>, witness: Option<&Path>, durable_witness: &Path) 
         // Any other must exist, in case it is on a disk that systemd has not been told of.
         if Path::new(&data).starts_with(STATE) {
             lines += &create(&data);
+        } else {
+            lines += &format!("ExecStartPre=/usr/bin/test -d {data}\n");
         }
-        lines += &writable(&data, "");
+        lines += &writable(&data);
     }
     if let Some(witness) = witness {
         let witness = plain(witness)?;
@@ -165,7 +167,7 @@ fn folders(data: Option<&Path>, witness: Option<&Path>, durable_witness: &Path) 
                 within.display()
             ),
             // It is in memory, and so is gone after a reboot.
-            _ => mount(&witness) + &create(&witness) + &writable(&witness, "-"),
+            _ => mount(&witness) + &create(&witness) + &writable(&witness),
         };
     }
     let durable_witness = plain(durable_witness)?;
@@ -191,7 +193,7 @@ fn folder_of_marks(cluster: &ClusterFile, bundle: &Path) -> anyhow::Result<Strin
 fn optional(folder: &str) -> String {
     // The wait for a dead disk is as long as the whole start may take.
     let in_time = "ExecStartPre=-+/usr/bin/timeout -s KILL 20 ";
-    (mount(folder) + &create(folder)).replace("ExecStartPre=+", in_time) + &writable(folder, "-")
+    (mount(folder) + &create(folder)).replace("ExecStartPre=+", in_time) + &writable(folder)
 }
 
 pub fn gateway_unit(instance: &str) -> String {
@@ -260,10 +262,10 @@ fn is_hidden(folder: &str) -> bool {
     HIDDEN.iter().any(|hidden| Path::new(folder).starts_with(hidden))
 }
 
-/// With the prefix `-`, the folder may be missing.
-fn writable(folder: &str, prefix: &str) -> String {
+/// The folder may be missing, or systemd 252 would not run the commands that mount and create it.
+fn writable(folder: &str) -> String {
     let bind = if is_hidden(folder) { format!("BindPaths=-{folder}\n") } else { String::new() };
-    format!("{bind}ReadWritePaths={prefix}{folder}\n")
+    format!("{bind}ReadWritePaths=-{folder}\n")
 }
 
 fn plain(folder: &Path) -> anyhow::Result<String> {
