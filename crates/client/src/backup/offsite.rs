@@ -53,19 +53,16 @@ impl Offsite {
 
     /// Returns how many bytes went.
     fn send(&mut self, file: &Mutex<BackupFile>, is_sent: bool) -> anyhow::Result<u64> {
+        let is_ours = |found: &Version| self.sent.as_ref().is_some_and(|(_, ours)| ours == found);
         match self.shelf.find(&self.name)? {
-            Some((found, _)) if self.sent.as_ref().is_some_and(|(_, ours)| *ours == found) => {
-                if is_sent {
-                    return Ok(0);
-                }
-            }
+            Some((found, _)) if is_ours(&found) && is_sent => return Ok(0),
             // An earlier host knew the peers' names, and a cluster that has lost updates lists too few channels.
-            Some(_) => {
+            Some((found, _)) if !is_ours(&found) => {
                 let theirs = tempfile::NamedTempFile::new()?;
                 self.shelf.download(&self.name, theirs.path())?;
                 BackupFile::adopt(file, theirs.path())?;
             }
-            None => {}
+            _ => {}
         }
         self.shelf.require_marks_out_of_reach()?;
         let (opened, found) = {

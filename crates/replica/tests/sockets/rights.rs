@@ -1,6 +1,6 @@
-use channel::ChannelName;
+use channel::{ChannelName, NodeId};
 use client::{ConnectError, Refusal, Writer};
-use quorum::{Answer, Body, Cursor, Epoch, Request, Trust, Vector};
+use quorum::{Answer, Body, CloseKind, Cursor, Decision, Epoch, Request, Trust, Vector};
 
 use crate::cluster::Cluster;
 
@@ -52,4 +52,30 @@ async fn an_operator_cannot_make_a_replica_doubt_itself() {
     operator.link.queue(1, &(head, Body::Request(Request::Status))).unwrap();
     let [Answer::Status(status)] = operator.answers().await else { panic!("no status") };
     assert_eq!(status.trust, Trust::Trusted);
+}
+
+#[tokio::test]
+async fn a_reader_changes_nothing() {
+    let cluster = Cluster::running().await;
+    wire::add_operator(&cluster.bundle(""), "reader".parse().unwrap(), true).unwrap();
+    let mut reader = cluster.raw("reader").await;
+    let (channel, kind) = (ChannelName::of_first_node(1), CloseKind::Ordered);
+    reader.queue(1, Body::Request(Request::Close { channel, within_blocks: 6, kind }));
+    reader.queue(2, Body::Request(Request::Decide(Decision::Exclude(4))));
+    reader.queue(3, Body::Request(Request::Status));
+    let answers = reader.answers().await;
+    let is_forbidden = |answer: &Answer| matches!(answer, Answer::Refused(Refusal::Forbidden));
+    assert_eq!(answers.each_ref().map(is_forbidden), [true, true, false]);
+}
+
+/// It may have missed a revocation, and would pass the removal on once its links are back.
+#[tokio::test]
+async fn a_replica_with_one_peer_takes_no_order_for_the_cluster() {
+    let mut cluster = Cluster::running().await;
+    (0..5).for_each(|index| cluster.stop(index));
+    [0, 1].into_iter().for_each(|index| cluster.start(index));
+    let mut operator = cluster.raw("operator").await;
+    operator.queue(1, Body::Request(Request::Decide(Decision::RemoveNode(NodeId::named("second")))));
+    let answers = operator.answers().await;
+    assert!(matches!(answers, [Answer::Refused(Refusal::NoMajority)]), "{answers:?}");
 }
