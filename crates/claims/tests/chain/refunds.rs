@@ -366,10 +366,9 @@ fn a_read_says_at_once_that_nobody_sees_the_chain() {
     let mut world = World::new();
     let id = world.open();
     world.close(&[id], 6);
-    assert_eq!(
-        on_chain(&mut world, id),
-        OnChain { close: quorum::CloseStatus::Unconfirmed { as_of: world.height() }, ..OnChain::default() }
-    );
+    let origin = quorum::Origin { was_cooperative: false, forced: Some(quorum::Cause::Node) };
+    let close = quorum::CloseStatus::Unconfirmed { as_of: world.height() };
+    assert_eq!(on_chain(&mut world, id), OnChain { close, origin, ..OnChain::default() });
     world.machines.iter_mut().for_each(|machine| machine.reaches_chain = false);
     world.wait(10_000);
     let asked = world.now;
