@@ -75,6 +75,8 @@ pub(super) struct Core {
     /// The store was known to be lost as it opened, so no life that it takes continues an earlier one.
     pub opened_blank: bool,
     pub vector_at_start: Vector,
+    /// A later one is told only after its flush. If a power cut took it, the store would contest its own resumption.
+    pub last_vote_at_start: quorum::LastVote,
     pub suspicions: Suspicions,
     /// The [wait for a proof](crate::trust::proof_wait) lasts.
     pub awaits_proof: bool,
@@ -132,6 +134,7 @@ impl Core {
             opened_blank: false,
             marks: Marks::new(&image.tokens, now),
             vector_at_start: image.meta.vector,
+            last_vote_at_start: image.meta.last_vote,
             image,
             effects: Effects::default(),
             trusted: Trusted::ALL,

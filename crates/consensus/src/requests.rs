@@ -201,7 +201,7 @@ impl Replica {
                 loss: self.core.image.meta.tripwire.tripped().map(|loss| Box::new(shown(loss))),
                 has_accepted_a_loss: self.core.image.meta.setback == Setback::Marked,
                 last_vote: matches!(reply.to, Address::Replica(_))
-                    .then(|| self.core.image.meta.last_vote.into()),
+                    .then(|| self.core.last_vote_at_start.into()),
                 proof_wait_ms: self.proof_wait.left().map_or(0, |left| left.as_millis() as u32),
             },
         );

@@ -264,7 +264,7 @@ pub enum Answer {
         loss: Option<Box<Loss>>,
         /// See [`Setback::Marked`](crate::Setback::Marked).
         has_accepted_a_loss: bool,
-        /// Told only to peers.
+        /// As its store opened. Told only to peers.
         last_vote: Option<Box<crate::LastVote>>,
     } = 6,
     Status(#[borsh(serialize_with = "json::write", deserialize_with = "json::read")] Box<Status>) = 7,

@@ -125,7 +125,7 @@ pub(crate) fn changes(core: &mut Core, reply: ReplyTo, cursor: Cursor) {
             None => Listing { summaries: Vec::new(), next: restart, complete: false, last_vote },
         },
     };
-    core.answer_now(reply, Answer::Changes(listing));
+    core.answer(reply, Answer::Changes(listing));
 }
 
 /// Whether a listing from `cursor` holds all that its sender has, even if that is too little to be `complete`.

@@ -172,3 +172,28 @@ fn a_cluster_that_had_one_image_goes_on_at_the_operators_word() {
     bench.wait(500);
     assert_eq!(bench.close(0, A), Ok(2));
 }
+
+#[test]
+fn a_vote_that_a_power_cut_took_contests_nothing_however_late_its_news_arrives() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, to, _| to != Address::Replica(4));
+    put(&mut bench, 0, 1);
+    bench.wait(1_000);
+    let (mut replica, mut unflushed_news) = (bench.replicas[4].take().unwrap(), Vec::new());
+    for (from, _, message) in std::mem::take(&mut bench.held) {
+        replica.receive(bench.now, from, message);
+        unflushed_news.append(&mut replica.effects().now);
+    }
+    assert!(replica.image().meta.last_vote > bench.disks[4].image.meta.last_vote);
+    bench.silence_writers();
+    bench.heal();
+    black_out(&mut bench);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    for action in unflushed_news {
+        if let Action::Send(to @ Address::Replica(_), message) = action {
+            bench.hand_over(Address::Replica(4), to, message);
+        }
+    }
+    bench.wait(100);
+    assert!(bench.disks.iter().all(|disk| !disk.image.resumptions.were_ever_contested()));
+}
