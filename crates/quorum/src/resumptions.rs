@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Incarnation, LastVote, ReplicaSet, Vector, Vouching, replicas};
+use crate::{Incarnation, LastVote, ReplicaSet, Vector, replicas};
 
 /// For each slot. Every page and each second's news carry them all.
 const KEPT: usize = 16;
@@ -22,7 +22,7 @@ struct Stretch {
 /// Stored. The later one wins a merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Standing {
-    /// Nothing vouched for the store, so the cluster did not rest on it, and its real disk may return as it likes.
+    /// The operator has attested others and not this store, so its real disk may return as it likes.
     Unvouched,
     Unused,
     Contested,
@@ -39,9 +39,9 @@ pub struct Resumptions {
 
 impl Resumptions {
     /// The slot's store had voted up to `held`, and casts no further vote below `next`.
-    pub fn note_whole(&mut self, slot: u8, held: LastVote, next: LastVote, vouching: Vouching) {
-        let standing = if vouching == Vouching::Nothing { Standing::Unvouched } else { Standing::Unused };
-        if held < next && vouching != Vouching::Memory {
+    pub fn note_whole(&mut self, slot: u8, held: LastVote, next: LastVote, is_passed_over: bool) {
+        let standing = if is_passed_over { Standing::Unvouched } else { Standing::Unused };
+        if held < next {
             self.add(Stretch { slot, next, held }, standing);
         }
     }
@@ -63,6 +63,20 @@ impl Resumptions {
     /// Whether [`Self::judge`] would change anything.
     pub fn is_news(&self, slot: u8, vote: LastVote) -> bool {
         self.standing(Standing::Unused).any(|stretch| stretch.holds(slot, vote))
+    }
+
+    /// A store from before that life of the slot cannot tell whether the cluster has resumed on images since.
+    pub fn ask_operator(&mut self, slot: u8, life: Incarnation) {
+        self.add(Stretch::question(slot, life), Standing::Contested);
+    }
+
+    pub fn has_operator_answered(&self, slot: u8, life: Incarnation) -> bool {
+        self.stretches.get(&Stretch::question(slot, life)) == Some(&Standing::Dismissed)
+    }
+
+    /// Whether a store with that last vote has contested a resumption, and the operator has overruled it.
+    pub fn has_dismissed(&self, slot: u8, vote: LastVote) -> bool {
+        self.standing(Standing::Dismissed).any(|stretch| stretch.holds(slot, vote))
     }
 
     pub fn dismiss(&mut self) {
@@ -111,6 +125,12 @@ impl Resumptions {
 }
 
 impl Stretch {
+    /// It holds no vote, and sorts after every resumption up to that life.
+    fn question(slot: u8, life: Incarnation) -> Self {
+        let end = LastVote { life, count: u64::MAX };
+        Self { slot, next: end, held: end }
+    }
+
     fn holds(&self, slot: u8, vote: LastVote) -> bool {
         self.slot == slot && self.held < vote && vote < self.next
     }

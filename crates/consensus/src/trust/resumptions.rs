@@ -19,14 +19,18 @@ pub(crate) fn is_contested(core: &Core) -> bool {
 pub(crate) fn note_comparison<'a>(core: &mut Core, pages: impl Iterator<Item = (u8, &'a Page)>) {
     let own = (core.index, core.is_lost(), marks::vouching(core), marks::newest_held(core));
     let stores = pages.map(|(peer, page)| (peer, page.blank, page.vouching, page.held)).chain([own]);
+    let stores = Vec::from_iter(stores);
+    // Marks alone may have let in three images, and a store without one is then as old as they.
+    let has_word = stores.iter().any(|(_, _, vouching, _)| *vouching == Vouching::Operator);
     let vector = core.vector();
     change(core, |all| {
         for (slot, is_lost, vouching, held) in stores {
             let life = vector.of(slot);
             if is_lost {
                 all.note_lost(slot, life);
-            } else {
-                all.note_whole(slot, held, LastVote { life, count: 0 }, vouching);
+            } else if vouching != Vouching::Memory {
+                let is_passed_over = has_word && vouching == Vouching::Nothing;
+                all.note_whole(slot, held, LastVote { life, count: 0 }, is_passed_over);
             }
         }
     });
@@ -37,7 +41,21 @@ pub(crate) fn note_exact_store(core: &mut Core) {
     let (me, held, meta) = (core.index, marks::newest_held(core), core.image.meta);
     let next = LastVote { life: meta.admitted, count: meta.last_vote.count.saturating_add(LEAP) };
     core.commit(Change::Meta(Meta { last_vote: next, ..meta }));
-    change(core, |all| all.note_whole(me, held, next, Vouching::Mark));
+    change(core, |all| all.note_whole(me, held, next, false));
+}
+
+/// Whether this superseded store is sure to be an old disk, and no real one whose images have served.
+pub(crate) fn is_merely_old(core: &Core) -> bool {
+    let (meta, me, all) = (&core.image.meta, core.index, &core.image.resumptions);
+    // An empty store has cast no vote, and has only copies.
+    let was_empty = meta.admitted == Default::default() && meta.last_vote == Default::default();
+    was_empty || all.descend_from(me, meta.last_vote) || all.has_operator_answered(me, meta.rejoined.of(me))
+}
+
+/// Stops the cluster as a real disk does, until the operator says that this store is merely old.
+pub(crate) fn ask_operator(core: &mut Core) {
+    let (me, life) = (core.index, core.image.meta.rejoined.of(core.index));
+    change(core, |all| all.ask_operator(me, life));
 }
 
 /// All the copies of one flush count as one vote. A full disk keeps its reserve.

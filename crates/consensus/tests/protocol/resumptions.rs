@@ -118,6 +118,24 @@ fn so_does_one_whose_image_was_trusted_with_no_rejoin() {
 }
 
 #[test]
+fn and_one_whose_image_had_no_mark_to_show_beside_four_that_passed() {
+    let mut bench = Bench::new();
+    bench.bucket = Some(Bucket::default());
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(1_100);
+    let mut images = bench.disks.clone();
+    images[4].image.tokens.is_proven = false;
+    let writer = (0..3).fold(0, |_, _| bench.new_writer());
+    put(&mut bench, writer, 1);
+    let real = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &images);
+    let writer = bench.new_writer();
+    put(&mut bench, writer, 2);
+    assert_refused(&mut bench, writer, &real, &[4]);
+}
+
+#[test]
 fn old_and_replaced_disks_contest_nothing_however_many_blackouts_they_missed() {
     let mut bench = Bench::new();
     let mut old = Vec::new();
@@ -140,7 +158,7 @@ fn old_and_replaced_disks_contest_nothing_however_many_blackouts_they_missed() {
 }
 
 #[test]
-fn nor_does_the_real_disk_of_an_image_that_nothing_vouched_for() {
+fn nor_does_the_real_disk_of_an_image_that_the_operator_has_passed_over() {
     let mut bench = Bench::new();
     let image = bench.disks[4].clone();
     bench.advance(0, A, 1);
