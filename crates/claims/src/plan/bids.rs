@@ -12,6 +12,7 @@ use crate::plan::price::{
     BASE_PREMIUM, Cause, Miss, PENALTY_PREMIUM, Urgency, insured_rate, ordinary_rate, promised_reach,
 };
 use crate::plan::promise::Promise;
+use crate::resolver::batches::Spends;
 use crate::resolver::budget::{WHOLE, less};
 use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::{PENALTY, RECEIVED_LEAD};
@@ -59,6 +60,10 @@ pub(crate) struct Bidder<'a> {
     pub last_in_time: u32,
     /// What it pays in the mempool.
     pub paid: Option<Amount>,
+    /// What has been sent on its channel's outputs.
+    pub spends: Option<&'a Spends>,
+    /// This replica has asked its mempool about it.
+    pub was_looked_for: bool,
     /// The highest rate that miners may have for it: from the mempool, another replica or a block that was undone.
     pub offered: Option<FeeRate>,
     /// No bid of ours gets it past a rival, or it has nothing to spend.
@@ -190,29 +195,43 @@ fn can_give_way(Bidder { claim, miss, .. }: &Bidder, urgency: &Urgency, in_last_
 }
 
 /// Spends what is left of one cheat's budget: on its pins, the cheapest first, and then on insuring its last block.
-fn pay_for_haste(mut penalties: Vec<(&Bidder, &mut Bid, &Urgency)>, market: &Market, height: u32) {
-    let paid = |Bidder { claim, paid, .. }: &Bidder, bid: &Bid| {
-        Claim::paid_for_haste(paid.unwrap_or_default(), claim.weight, ordinary_rate(market, bid.going_rate))
+///
+/// What has been offered is spent, since no fee can be taken back. A claim may offer its own part of that again.
+fn pay_for_haste(penalties: Vec<(&Bidder, &mut Bid, &Urgency)>, market: &Market, height: u32) {
+    let is_pressed =
+        |(bidder, _, urgency): &(&Bidder, _, &Urgency)| urgency.is_insured || bidder.rival_fee.is_some();
+    let Some(spends) = penalties[0].0.spends.filter(|_| penalties.iter().any(is_pressed)) else { return };
+    let for_haste = |fee, claim: &Claim, bid: &Bid| {
+        Claim::paid_for_haste(fee, claim.weight, ordinary_rate(market, bid.going_rate))
     };
-    let mut left = less(
-        penalties[0].0.claim.for_haste,
-        penalties.iter().map(|(bidder, bid, _)| paid(bidder, bid)).sum(),
+    let claims = Vec::from_iter(penalties.iter().map(|(bidder, ..)| bidder.claim));
+    // After a restart, only the mempool can tell what the others have offered.
+    let is_unknown =
+        |bidder: &Bidder| !bidder.was_looked_for && !spends.has_ours_on(&bidder.claim.outpoints[0]);
+    let unknown = penalties.iter().filter(|(bidder, ..)| is_unknown(bidder)).count();
+    let penalties = penalties.into_iter().zip(spends.offered_for(&claims));
+    let mut penalties = Vec::from_iter(
+        penalties
+            .map(|((bidder, bid, urgency), fee)| (bidder, for_haste(fee, bidder.claim, bid), bid, urgency)),
     );
+    let mut left = less(claims[0].for_haste, penalties.iter().map(|(_, own, ..)| *own).sum());
     penalties.sort_by_key(|(bidder, ..)| bidder.rival_fee.unwrap_or(Amount::MAX));
-    for (bidder @ Bidder { claim, .. }, bid, urgency) in penalties {
+    for (bidder @ Bidder { claim, .. }, mut own, bid, urgency) in penalties {
+        if unknown > usize::from(is_unknown(bidder)) {
+            continue;
+        }
         // We take a rival's output too, so the first block may as well take the rival.
         if let Some(rival_fee) = bidder.rival_fee.filter(|_| bidder.deadline < height + PENALTY) {
-            let (usual, most) = (fee_at(bid.opening_rate, claim.weight), left.min(claim.most_against_pins()));
+            let usual = fee_at(bid.opening_rate, claim.weight);
+            let most = (left + own).min(claim.most_against_pins());
             bid.rival_limit = bid.rival_limit.max(usual + most);
-            left -= Some(less(rival_fee, usual)).filter(|more| *more <= most).unwrap_or_default();
+            if let Some(needed) = Some(less(rival_fee, usual)).filter(|needed| *needed <= most) {
+                (left, own) = (left - less(needed, own), own.max(needed));
+            }
         }
         if let Some(rate) = insured_rate(claim, market, urgency) {
-            let most = Claim::paid_for_haste(
-                fee_at(promised_reach(claim), claim.weight),
-                claim.weight,
-                ordinary_rate(market, bid.going_rate),
-            );
-            if let Some(rest) = left.checked_sub(less(most, paid(bidder, bid))) {
+            let most = for_haste(fee_at(promised_reach(claim), claim.weight), claim, bid);
+            if let Some(rest) = left.checked_sub(less(most, own)) {
                 left = rest;
                 bid.insure(claim, rate);
             }

@@ -24,6 +24,7 @@ use signer::onchain::Swept;
 use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::fee_at;
 use crate::resolver::budget::{OVERHEAD_WEIGHT, WHOLE, less};
+use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::PREIMAGE_MARGIN;
 
 /// A quarter of the largest standard transaction, so that little has to be signed again when the counterparty takes
@@ -88,6 +89,8 @@ struct SentBatch {
     /// In order.
     outpoints: Vec<OutPoint>,
     fee: Amount,
+    /// Miners may hold this one, whatever our node has shown since.
+    highest_fee: Amount,
     setback: Option<Setback>,
 }
 
@@ -105,13 +108,38 @@ impl Spends {
         let known = outpoints.first().and_then(|first| self.ours.get(first));
         let known = known.filter(|known| known.outpoints == outpoints);
         let (is_new, setback) = (known.is_none(), known.and_then(|known| known.setback));
-        let batch = Arc::new(SentBatch { outpoints, fee, setback });
+        let highest_fee = known.map_or(fee, |known| known.highest_fee.max(fee));
+        let batch = Arc::new(SentBatch { outpoints, fee, highest_fee, setback });
         let mut had_rival = false;
         for outpoint in &batch.outpoints {
             had_rival |= self.rivals.remove(outpoint).is_some();
             self.ours.insert(*outpoint, batch.clone());
         }
         is_new || had_rival
+    }
+
+    /// What our transactions offer for each of `claims`, however their outputs have been regrouped. A batch counts
+    /// once, for the richest of its parts, until one of its outputs is sent anew or is no longer claimed.
+    pub fn offered_for(&self, claims: &[&Claim]) -> Vec<Amount> {
+        let mut batches = BTreeMap::new();
+        for (place, claim) in claims.iter().enumerate() {
+            for batch in claim.outpoints.iter().filter_map(|outpoint| self.ours.get(outpoint)) {
+                let part = (claim.stake.value(), place);
+                let (_, outputs, richest) = batches.entry(Arc::as_ptr(batch)).or_insert((batch, 0, part));
+                (*outputs, *richest) = (*outputs + 1, part.max(*richest));
+            }
+        }
+        let mut offered = vec![Amount::ZERO; claims.len()];
+        for (batch, outputs, (_, place)) in batches.into_values() {
+            if outputs == batch.outpoints.len() {
+                offered[place] += batch.highest_fee;
+            }
+        }
+        offered
+    }
+
+    pub fn has_ours_on(&self, outpoint: &OutPoint) -> bool {
+        self.ours.contains_key(outpoint)
     }
 
     /// Whether we have since sent only some of these outputs, so that a transaction on all of them is on its way out.

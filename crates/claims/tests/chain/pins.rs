@@ -4,6 +4,7 @@ use channel::Direction::Offered;
 
 use crate::cheats::revoked;
 use crate::mempool::{Close, alike, closed, is_taken};
+use crate::resending::ignore_us;
 use crate::rival::{self, Target};
 use crate::world::World;
 
@@ -134,4 +135,35 @@ fn a_pin_and_a_miner_that_ignores_us_cost_one_budget_together() {
     world.mine(1);
     assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)));
     assert!(world.fees_and_anchors().0 < 850_000, "{:?}", world.fees_and_anchors());
+}
+
+/// The fees of a cheat whose pin takes most of the budget. Two blocks then ignore us, and `after_block` follows each.
+fn fees_after_a_pin_and_two_misses(pinned: usize, after_block: fn(&mut World)) -> u64 {
+    let mut world = rival::world();
+    world.set_fees(8, 1);
+    let sats = [9_000_000, 8_000_000, 7_000_000, 6_000_000, 5_000_000, 4_000_000];
+    let targets = closed(&mut world, Close::Revoked, Offered, &sats).targets;
+    world.wait(2_000);
+    ignore_us(&mut world);
+    let pin = rival::claim(&mut world, &targets[..pinned], 740_000, 60);
+    world.chain.broadcast(&[pin]).unwrap();
+    world.wait(3_000);
+    world.chain.reorg(0).unwrap();
+    after_block(&mut world);
+    world.wait(5_000);
+    world.mine(2);
+    assert!(targets.iter().all(|target| is_taken(&world, target.outpoint)));
+    world.fees_and_anchors().0
+}
+
+#[test]
+fn dividing_a_batch_does_not_give_its_budget_back() {
+    let fees = fees_after_a_pin_and_two_misses(3, |_| ());
+    assert!((740_000..850_000).contains(&fees), "{fees}");
+}
+
+#[test]
+fn a_restart_before_the_last_block_does_not_give_the_budget_back() {
+    let fees = fees_after_a_pin_and_two_misses(1, World::restart_all);
+    assert!((740_000..850_000).contains(&fees), "{fees}");
 }

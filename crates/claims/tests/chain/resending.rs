@@ -49,7 +49,7 @@ fn our_nodes() -> Vec<Place> {
 }
 
 /// A block that takes nothing from the mempool.
-fn ignore_us(world: &mut World) {
+pub fn ignore_us(world: &mut World) {
     world.chain.reorg(0).unwrap();
     world.wait(1500);
 }
