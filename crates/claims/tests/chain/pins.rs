@@ -145,7 +145,7 @@ fn fees_after_a_pin_and_two_misses(pinned: usize, after_block: fn(&mut World)) -
     let targets = closed(&mut world, Close::Revoked, Offered, &sats).targets;
     world.wait(2_000);
     ignore_us(&mut world);
-    let pin = rival::claim(&mut world, &targets[..pinned], 740_000, 60);
+    let pin = rival::claim(&mut world, &targets[..pinned], 780_000, 60);
     world.chain.broadcast(&[pin]).unwrap();
     world.wait(3_000);
     world.chain.reorg(0).unwrap();
@@ -159,11 +159,11 @@ fn fees_after_a_pin_and_two_misses(pinned: usize, after_block: fn(&mut World)) -
 #[test]
 fn dividing_a_batch_does_not_give_its_budget_back() {
     let fees = fees_after_a_pin_and_two_misses(3, |_| ());
-    assert!((740_000..850_000).contains(&fees), "{fees}");
+    assert!((780_000..830_000).contains(&fees), "{fees}");
 }
 
 #[test]
 fn a_restart_before_the_last_block_does_not_give_the_budget_back() {
     let fees = fees_after_a_pin_and_two_misses(1, World::restart_all);
-    assert!((740_000..850_000).contains(&fees), "{fees}");
+    assert!((780_000..830_000).contains(&fees), "{fees}");
 }
