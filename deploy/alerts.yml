@@ -347,7 +347,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} claims are about to miss their deadline."
-          action: Run `quorumwatch status`, and top up the fee wallet if it is short.
+          action: Run `quorumwatch claims` and `status`, and top up the fee wallet if it is short.
 
       # The covered rate has a margin of a half.
       - alert: QuorumwatchFeeReserveLow

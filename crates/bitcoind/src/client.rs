@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::{Decodable, deserialize, serialize};
-use bitcoin::{Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, block};
+use bitcoin::{
+    Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, block,
+};
 use serde_json::{Value, json};
 
 use crate::reply::{Estimate, MinedTransaction, PackageResult, Spending};
@@ -159,10 +161,10 @@ impl Client {
         Ok(none_on(RpcError::INVALID_ADDRESS_OR_KEY, found)?.and_then(|transaction| transaction.fee))
     }
 
-    /// For each transaction of a block, the scripts of the outputs that it spends.
-    pub async fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
+    /// For each transaction of a block, the outputs that it spends.
+    pub async fn spent_outputs(&self, hash: BlockHash) -> Result<Vec<Vec<TxOut>>, Error> {
         let block: crate::reply::BlockInputs = self.rpc.call("getblock", json!([hash, 3])).await?;
-        Ok(block.into_scripts())
+        Ok(block.into_outputs())
     }
 
     pub async fn mempool_info(&self) -> Result<MempoolInfo, Error> {

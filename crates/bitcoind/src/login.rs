@@ -23,6 +23,15 @@ pub enum Login {
 }
 
 impl Login {
+    /// A cookie comes first. With neither file the password is empty.
+    pub fn from_files(user: String, password: Option<PathBuf>, cookie: Option<PathBuf>) -> Self {
+        match (cookie, password) {
+            (Some(path), _) => Self::Cookie(path),
+            (None, Some(path)) => Self::PasswordFile { user, path },
+            (None, None) => Self::Password { user, password: String::new() },
+        }
+    }
+
     pub(crate) fn user_and_password(&self) -> Result<(String, String), Error> {
         match self {
             Self::Password { user, password } => Ok((user.clone(), password.clone())),

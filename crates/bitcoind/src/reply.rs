@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::amount::serde::as_btc;
-use bitcoin::{Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, Txid, Weight, Wtxid};
+use bitcoin::{
+    Amount, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, Weight, Wtxid,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Rejection;
@@ -175,6 +177,8 @@ struct Input {
 struct Prevout {
     #[serde(rename = "scriptPubKey")]
     script: PrevoutScript,
+    #[serde(with = "as_btc")]
+    value: Amount,
 }
 
 #[derive(Deserialize)]
@@ -183,10 +187,11 @@ struct PrevoutScript {
 }
 
 impl BlockInputs {
-    pub fn into_scripts(self) -> Vec<Vec<ScriptBuf>> {
-        let scripts =
-            |Inputs { vin }| vin.into_iter().filter_map(|input| Some(input.prevout?.script.hex)).collect();
-        self.tx.into_iter().map(scripts).collect()
+    pub fn into_outputs(self) -> Vec<Vec<TxOut>> {
+        let output = |Prevout { script, value }| TxOut { value, script_pubkey: script.hex };
+        let outputs =
+            |Inputs { vin }| vin.into_iter().filter_map(|input| input.prevout.map(output)).collect();
+        self.tx.into_iter().map(outputs).collect()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use channel::{ChannelName, Htlc, Preimage};
-use consensus::Replica;
+use consensus::{Asker, Replica};
 use quorum::{
     ChainStatus, CloseStatus, Event, FirstBids, Intent, MAJORITY, Story, Time, Trust, UnclaimedHtlc, Unpaid,
     WalletMeasure, replicas,
@@ -51,6 +51,8 @@ pub enum Command {
     TellOne(u8, Vec<u8>),
     Publish(Event),
     SetStatus(ChainStatus),
+    TellClaims(Asker, quorum::ClaimsPage),
+    TellStories(Asker, quorum::StoriesPage),
 }
 
 impl Command {
@@ -84,6 +86,8 @@ impl Command {
             Self::SetCover(cover) => replica.set_cover(now, cover),
             Self::SetUnfunded(channels) => replica.set_unfunded(channels),
             Self::Publish(event) => replica.publish(event),
+            Self::TellClaims(asker, page) => replica.tell_claims(asker, page),
+            Self::TellStories(asker, page) => replica.tell_stories(asker, page),
             Self::SetStatus(status) => replica.set_chain(status),
             Self::Tell(news) => tell_peers(replica, now, &news),
             Self::TellOne(peer, news) => replica.gossip(peer, news),

@@ -203,7 +203,8 @@ impl Node for SimulatedNode<'_> {
     }
 
     fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
-        self.with("spent_scripts", |chain| chain.spent_scripts(hash))?.ok_or(Error::Forbidden)
+        let spent = self.with("spent_scripts", |chain| chain.spent_outputs(hash))?.ok_or(Error::Forbidden)?;
+        Ok(spent.into_iter().map(|of_one| of_one.into_iter().map(|it| it.script_pubkey).collect()).collect())
     }
 
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {

@@ -161,6 +161,28 @@ impl Operator {
         })
     }
 
+    /// A page of every node's pending claims, as one replica sees them. It needs an operator's bundle.
+    pub fn claims_of(&self, replica: u8, from: crate::ChannelName) -> Pending<quorum::ClaimsPage> {
+        if usize::from(replica) >= REPLICAS {
+            return no_such(replica);
+        }
+        self.thread.submit(Operation::Claims { replica, from }, |reply| match reply {
+            Reply::Claims(page) => Some(Ok(*page)),
+            _ => None,
+        })
+    }
+
+    /// The same for the stories of a span of blocks.
+    pub fn stories_of(&self, replica: u8, query: quorum::StoryQuery) -> Pending<quorum::StoriesPage> {
+        if usize::from(replica) >= REPLICAS {
+            return no_such(replica);
+        }
+        self.thread.submit(Operation::Stories { replica, query }, |reply| match reply {
+            Reply::Stories(page) => Some(Ok(*page)),
+            _ => None,
+        })
+    }
+
     /// Tells one replica what the operator has decided, with the operator's bundle. The status that it returns shows
     /// whether that applied.
     pub fn decide(&self, replica: u8, decision: Decision) -> Pending<Status> {

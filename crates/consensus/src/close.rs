@@ -1,5 +1,6 @@
 //! Closing a channel: the order, the freeze by a majority, and what the chain then shows.
 
+pub(crate) mod books;
 pub(crate) mod freezer;
 pub(crate) mod height;
 pub(crate) mod on_chain;

@@ -31,6 +31,7 @@ pub enum Action {
 /// For the chain watcher.
 #[derive(Clone, Debug)]
 pub enum Notice {
+    Asked(crate::Asker, crate::Question),
     /// A look has ended. `view` merges a majority's records, and its tail is checked.
     /// `None` means that no majority answered.
     Looked {

@@ -27,6 +27,20 @@ use quorum::{
 use signer::Signer;
 
 pub(crate) use self::repair::mender::RowCount;
+pub use self::{
+    close::books::{Asker, Question},
+    effects::{Action, Effects, Notice},
+    job::{Job, Outcome},
+    membership::{
+        exclusion::EXCLUDE_AFTER,
+        moves::{Fitness, REVIEW_MOVES_EVERY},
+    },
+    repair::{pages::SCAN_CHANNELS, shipping::LeastShipped, turn::TURN_WORK},
+    trust::{
+        marks::{MarkCall, MarkReply, MarkRequest, ObjectVersion},
+        trust_log::TrustState,
+    },
+};
 use self::{
     close::{
         freezer::Freezer,
@@ -40,19 +54,6 @@ use self::{
         proof_wait::ProofWait,
         rejoin::{Herald, Rejoin},
         trusted::{Evidence, Trusted},
-    },
-};
-pub use self::{
-    effects::{Action, Effects, Notice},
-    job::{Job, Outcome},
-    membership::{
-        exclusion::EXCLUDE_AFTER,
-        moves::{Fitness, REVIEW_MOVES_EVERY},
-    },
-    repair::{pages::SCAN_CHANNELS, shipping::LeastShipped, turn::TURN_WORK},
-    trust::{
-        marks::{MarkCall, MarkReply, MarkRequest, ObjectVersion},
-        trust_log::TrustState,
     },
 };
 use crate::job::{Finding, Work};

@@ -4,7 +4,11 @@ use quorum::{Address, Answer, Head, Loss, MAX_RECEIPTS, Refusal, Request, Setbac
 
 use crate::{
     Action, Notice, Replica,
-    close::{orders::Order, voter},
+    close::{
+        books::{self, Question},
+        orders::Order,
+        voter,
+    },
     core::Core,
     health::hung,
     job::ReplyTo,
@@ -102,6 +106,8 @@ impl Replica {
             Request::List { from, limit } => {
                 source::list(core, &self.findings, &self.chain, reply, from, limit)
             }
+            Request::Claims(from) => books::ask_watcher(core, reply, Question::Claims(from)),
+            Request::Stories(query) => books::stories(core, reply, query),
             Request::OnChain(channel) => {
                 core.answer_now(reply, Answer::OnChain(self.findings.of(core, &self.chain, channel)))
             }

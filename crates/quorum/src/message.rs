@@ -217,6 +217,9 @@ pub enum Request {
     Nodes = 70,
     /// It gets no answer.
     Report(crate::Trouble) = 90,
+    /// What has yet to confirm, from this channel on.
+    Claims(ChannelName) = 91,
+    Stories(crate::StoryQuery) = 92,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -357,6 +360,8 @@ pub enum Answer {
     Held = 54,
     Shipment(Shipment) = 55,
     Nodes(Vec<NodeReport>) = 70,
+    Claims(Box<crate::ClaimsPage>) = 91,
+    Stories(Box<crate::StoriesPage>) = 92,
 }
 
 /// How many channels a replica has pruned. After a restart it tells the events of all others again.

@@ -40,6 +40,8 @@ impl Request {
                 | Self::OnChain(_)
                 | Self::Events { .. }
                 | Self::Nodes
+                | Self::Claims(_)
+                | Self::Stories(_)
                 | Self::Relay(_)
         )
     }
@@ -72,7 +74,7 @@ impl Request {
             Self::Events { .. } | Self::Nodes | Self::Relay(_) => role != Role::Replica,
 
             // The operator's.
-            Self::Found(_) | Self::Decide(_) => role == Role::Operator,
+            Self::Found(_) | Self::Decide(_) | Self::Claims(_) | Self::Stories(_) => role == Role::Operator,
 
             // A node's.
             Self::Close { channel, .. }

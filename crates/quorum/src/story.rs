@@ -4,6 +4,8 @@
 
 mod origin;
 mod packed;
+mod pending;
+mod period;
 
 use std::sync::Arc;
 
@@ -13,6 +15,8 @@ use channel::Funding;
 pub use self::{
     origin::{Cause, OperatorName, Origin},
     packed::PackedStory,
+    pending::{ClaimState, ClaimsPage, PendingClaim, Unconfirmed},
+    period::{StoriesPage, StoryCursor, StoryQuery},
 };
 use crate::{Channel, Spender};
 
@@ -22,6 +26,8 @@ pub struct Story {
     pub close: ConfirmedClose,
     /// Ours, oldest first.
     pub transactions: Box<[Confirmed]>,
+    /// `None` in a tombstone from before 0.7.0.
+    pub holder_is_funder: Option<bool>,
 }
 
 /// The spend of a funding output, and what has come of it. The sums come first, since they order stories.
@@ -64,6 +70,8 @@ pub enum TransactionKind {
     HtlcTimeout,
     Sweep,
     StraySweep,
+    /// The fee wallet's own.
+    Split,
 }
 
 impl TransactionKind {
@@ -77,6 +85,7 @@ impl TransactionKind {
             Self::HtlcTimeout => "htlc_timeout",
             Self::Sweep => "sweep",
             Self::StraySweep => "stray_sweep",
+            Self::Split => "split",
         }
     }
 }

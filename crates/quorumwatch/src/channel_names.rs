@@ -8,6 +8,8 @@ use channel::{ChannelId, NodeId};
 
 /// An id with fewer digits is refused, since it may have been cut short or read as a number by a spreadsheet.
 const ID_DIGITS: usize = 16;
+/// An id may have this before it, as it does in a ledger.
+pub const ID_PREFIX: &str = "id:";
 /// Enough of a bad entry to find it by.
 const QUOTED_CHARS: usize = 80;
 
@@ -22,6 +24,7 @@ impl FromStr for ChannelRef {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.strip_prefix(ID_PREFIX).unwrap_or(text);
         let is_id = text.len() == ID_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit());
         let name = if is_id { text.parse().map(Self::Id).ok() } else { text.parse().map(Self::Funding).ok() };
         name.ok_or_else(|| {

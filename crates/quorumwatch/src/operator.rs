@@ -139,6 +139,16 @@ pub async fn known_nodes(
     Ok(nodes)
 }
 
+/// For a page from one replica, whose busy chain watcher can miss a request's second.
+pub async fn with_retries<T>(ask: impl Fn() -> client::Pending<T>) -> Option<T> {
+    for _ in 0..3 {
+        if let Ok(page) = ask().await {
+            return Some(page);
+        }
+    }
+    None
+}
+
 pub async fn all_channels(operator: &Operator) -> anyhow::Result<Vec<ChannelBrief>> {
     operator.list_all().await.context("cannot list the channels (`quorumwatch status` may say why)")
 }

@@ -1,8 +1,7 @@
 //! Numbers, lists and tables as people read them.
 
-use std::{fmt::Display, path::Path};
+use std::{fmt::Display, iter::repeat_n, path::Path};
 
-use comfy_table::{CellAlignment, Table, presets};
 use num_format::{Locale, ToFormattedString};
 
 pub fn grouped(number: u64) -> String {
@@ -37,15 +36,25 @@ pub fn table<const N: usize>(
     numeric: &[usize],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
-    for (index, column) in table.column_iter_mut().enumerate() {
-        column.set_padding((0, 2));
-        if numeric.contains(&index) {
-            column.set_cell_alignment(CellAlignment::Right);
+    let rows = Vec::from_iter([header.map(str::to_owned)].into_iter().chain(rows));
+    let width = |cell: &str| if cell.is_ascii() { cell.len() } else { console::measure_text_width(cell) };
+    let widths =
+        rows.iter().fold([0; N], |most, row| std::array::from_fn(|at| most[at].max(width(&row[at]))));
+    let mut text = String::new();
+    for row in rows {
+        let start = text.len();
+        for (at, cell) in row.iter().enumerate() {
+            let spare = widths[at] - width(cell);
+            let before = if numeric.contains(&at) { spare } else { 0 };
+            text.extend(repeat_n(' ', before));
+            text.push_str(cell);
+            text.extend(repeat_n(' ', spare - before + 2));
         }
+        text.truncate(start + text[start..].trim_end().len());
+        text.push('\n');
     }
-    table.trim_fmt()
+    text.pop();
+    text
 }
 
 /// A path as one word of a shell command.

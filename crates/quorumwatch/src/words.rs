@@ -1,5 +1,9 @@
 //! What `channel`, `claims` and `ledger` all call the parts of a story.
 
+use std::collections::BTreeMap;
+
+use client::{NodeId, Operator};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use quorum::{Cause, Origin, Spender};
 use serde::Serialize;
 
@@ -34,4 +38,14 @@ pub fn spender(by: Spender) -> &'static str {
         Spender::Cooperative => "cooperative",
         Spender::Unknown => "unexplained",
     }
+}
+
+/// A node goes by its id until it has connected to a replica. The first three to answer decide.
+pub async fn node_names(operator: &Operator) -> BTreeMap<NodeId, String> {
+    let answers = FuturesUnordered::from_iter(quorum::replicas().map(|replica| operator.nodes_of(replica)));
+    let mut reports = answers.filter_map(async |answer| answer.ok()).take(quorum::MAJORITY).concat().await;
+    reports.sort_by_key(|report| report.name.is_some());
+    let mut names = BTreeMap::new();
+    names.extend(reports.into_iter().map(|report| (report.node, inert(&report.shown_name()))));
+    names
 }

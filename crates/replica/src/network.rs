@@ -184,7 +184,12 @@ fn take_frames(
             Ok((
                 _,
                 Body::Request(
-                    Request::List { .. } | Request::Events { .. } | Request::Decide(_) | Request::Nodes
+                    Request::List { .. }
+                        | Request::Events { .. }
+                        | Request::Decide(_)
+                        | Request::Nodes
+                        | Request::Claims(_)
+                        | Request::Stories(_)
                 )
             ))
         );

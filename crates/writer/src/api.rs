@@ -137,6 +137,14 @@ pub enum Operation {
     Status {
         replica: u8,
     },
+    Claims {
+        replica: u8,
+        from: ChannelName,
+    },
+    Stories {
+        replica: u8,
+        query: quorum::StoryQuery,
+    },
     Nodes {
         replica: u8,
     },
@@ -225,6 +233,8 @@ pub enum Reply {
     List(Vec<ChannelBrief>),
     Status(Box<Status>),
     Lineage(Box<Lineage>),
+    Claims(Box<quorum::ClaimsPage>),
+    Stories(Box<quorum::StoriesPage>),
     Nodes(Vec<NodeReport>),
     ValueSaved,
     Values(Values),

@@ -128,6 +128,8 @@ impl Errands {
             Answer::AnnouncementSigned(signature) => Ok(Reply::AnnouncementSigned(signature)),
             Answer::Status(status) => Ok(Reply::Status(status)),
             Answer::Nodes(nodes) => Ok(Reply::Nodes(nodes)),
+            Answer::Claims(page) => Ok(Reply::Claims(page)),
+            Answer::Stories(page) => Ok(Reply::Stories(page)),
             Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
             Answer::FactsSaved(_) => Ok(Reply::Confirmed),
             Answer::SharedWith(_) => return,

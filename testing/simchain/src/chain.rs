@@ -213,9 +213,9 @@ impl Chain {
         self.ledger.rates(hash)
     }
 
-    /// For each transaction of a block on the best chain, the scripts of the outputs that it spends.
-    pub fn spent_scripts(&self, hash: BlockHash) -> Option<Vec<Vec<ScriptBuf>>> {
-        self.ledger.spent_scripts(hash)
+    /// For each transaction of a block on the best chain, the outputs that it spends.
+    pub fn spent_outputs(&self, hash: BlockHash) -> Option<Vec<Vec<TxOut>>> {
+        self.ledger.spent_outputs(hash)
     }
 
     pub fn mined_fee(&self, txid: Txid, block: BlockHash) -> Option<Amount> {

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::constants::genesis_block;
 use bitcoin::{
-    Amount, Block, BlockHash, FeeRate, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid, absolute,
-    relative,
+    Amount, Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid, absolute, relative,
 };
 use bitcoind::{Header, Tip};
 use rustc_hash::FxHashMap;
@@ -119,17 +118,14 @@ impl Ledger {
     }
 
     /// `None` off the best chain.
-    pub fn spent_scripts(&self, hash: BlockHash) -> Option<Vec<Vec<ScriptBuf>>> {
+    pub fn spent_outputs(&self, hash: BlockHash) -> Option<Vec<Vec<TxOut>>> {
         let Stored { height, block, .. } = self.blocks.get(&hash)?;
         let connected = self.best.get(*height as usize).filter(|at| at.hash == hash)?;
         let spent: FxHashMap<_, _> = connected.spent.iter().map(|(at, coin)| (at, &coin.output)).collect();
-        let scripts = |one: &Transaction| {
-            one.input
-                .iter()
-                .filter_map(|input| Some(spent.get(&input.previous_output)?.script_pubkey.clone()))
-                .collect()
+        let outputs = |one: &Transaction| {
+            one.input.iter().filter_map(|input| spent.get(&input.previous_output).copied().cloned()).collect()
         };
-        Some(block.txdata.iter().map(scripts).collect())
+        Some(block.txdata.iter().map(outputs).collect())
     }
 
     pub fn background_at(&self, height: u32) -> FeeRate {

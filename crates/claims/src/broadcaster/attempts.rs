@@ -486,6 +486,7 @@ impl Engine {
         entry.rival_fee = sighting.is_contested().then_some(sighting.standing.conflicts);
         entry.is_coming_back = entry.was_evicted && sighting.spends.is_empty();
         (entry.paid, entry.trouble, entry.rival_price) = (paid, None, None);
+        entry.note_in_mempool(sighting.carrier(claim));
         (entry.rate_before_reorg, entry.was_tried) = (None, true);
         entry.spends_nothing &= sighting.spends.is_empty();
         if let Some(latest) = self.attempts.shared.latest(claim, &self.wallet) {

@@ -13,6 +13,7 @@ mod echoes;
 mod fairness;
 mod health;
 mod last_blocks;
+pub(crate) mod listing;
 pub(crate) mod mempool_watch;
 pub(crate) mod misses;
 mod orders;

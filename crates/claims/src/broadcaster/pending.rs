@@ -52,6 +52,8 @@ pub(crate) struct Entry {
     pub(super) is_deputy: bool,
     /// What it was last known to pay in the mempool.
     pub(super) paid: Option<Amount>,
+    /// The transaction that pays that. It is only for the operator.
+    pub(super) in_mempool: Option<quorum::Unconfirmed>,
     /// Its rate in a block that has been undone, until the mempool is asked.
     pub(super) rate_before_reorg: Option<FeeRate>,
     /// The fee coins that it holds, there or in an attempt.
@@ -140,6 +142,7 @@ impl Entry {
             progress: Progress::default(),
             is_deputy: false,
             paid: None,
+            in_mempool: None,
             rate_before_reorg: None,
             coins: Vec::new(),
             coins_seen: 0,
@@ -318,7 +321,7 @@ pub(crate) struct Pending {
     ended: [BTreeMap<Key, FeeRate>; AFTER_REORG as usize],
 }
 
-fn keys_of(channel: Option<ChannelName>) -> RangeInclusive<Key> {
+pub(super) fn keys_of(channel: Option<ChannelName>) -> RangeInclusive<Key> {
     Key { channel, slot: Slot::Commitment }..=Key { channel, slot: Slot::Split }
 }
 
@@ -375,6 +378,7 @@ impl Pending {
                         coins,
                         coins_seen,
                         paid,
+                        in_mempool: entry.in_mempool,
                         fee_passed_over,
                         was_on_its_way,
                         rate_before_reorg: entry.rate_before_reorg,

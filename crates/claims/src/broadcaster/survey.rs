@@ -182,6 +182,15 @@ impl Sighting {
         (self.theirs, self.prefers_child) = (self.theirs.or(self.ours), true);
     }
 
+    /// What shows our transaction for the claim, with its fee and any parent's.
+    pub fn carrier(&self, claim: &Claim) -> Option<(Probe, Amount)> {
+        let on_anchor = self.theirs.map_or(self.standing.paid, |theirs| theirs.standing.paid);
+        let child = on_anchor.filter(|_| claim.is_commitment()).unwrap_or_default();
+        let mut spends = self.spends.iter().zip(&self.probes);
+        let (spend, probe) = spends.find(|(spend, _)| spend.is_ours || child > Amount::ZERO)?;
+        Some((*probe, spend.fee + child))
+    }
+
     fn add_inputs(&mut self, ours: &Transaction) {
         self.inputs.extend(ours.input.iter().map(|input| input.previous_output));
     }

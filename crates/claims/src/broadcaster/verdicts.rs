@@ -92,6 +92,7 @@ impl Engine {
         let Some(entry) = self.pending.current(&claim) else { return };
         self.attempts.has_sent |= draft.copy.is_none();
         (entry.paid, entry.spends_nothing) = (Some(payment.fee), false);
+        entry.note_in_mempool(probe.map(|probe| (probe, payment.fee + draft.priced.parent.fee)));
         if entry.trouble == Some(Trouble::NoCoins) && entry.funded {
             entry.retry_later(self.now);
         } else if let Some(probe) = probe {

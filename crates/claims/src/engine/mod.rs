@@ -15,6 +15,7 @@ use signer::Signer;
 
 use self::status::Reporter;
 use crate::broadcaster::attempts::{Attempts, Cleared};
+use crate::broadcaster::listing::Listings;
 use crate::broadcaster::peers::{Heartbeat, Peers};
 use crate::broadcaster::pending::Pending;
 use crate::chronicle::{Chronicle, Milestone};
@@ -54,6 +55,7 @@ pub struct Engine {
     pub(crate) attempts: Attempts,
     pub(crate) peers: Peers,
     pub(crate) chronicle: Chronicle,
+    pub(crate) listings: Listings,
     /// The cluster is proven to have lost updates, so any commitment of ours may be revoked.
     pub(crate) is_cluster_behind: bool,
     /// Whether fee coins are made ready for closes from our side.
@@ -114,6 +116,7 @@ impl Engine {
             attempts: Attempts::default(),
             peers: Peers::new(replica, now),
             chronicle: Chronicle::default(),
+            listings: Listings::default(),
             is_cluster_behind: false,
             keeps_reserve: true,
             sweeps_own_channels: false,
@@ -166,6 +169,7 @@ impl Engine {
                     .filter(|record| record.frozen().is_some());
                 Vec::from_iter(frozen.map(|record| record.id)).into_iter().for_each(|id| self.refresh(id));
             }
+            Notice::Asked(asker, question) => self.listings.ask(asker, question),
             Notice::AddedNode(node) => self.strays.watch_for(node),
             Notice::ProofWaitOver => self.end_proof_wait(),
             Notice::LateHtlcs { id, htlcs } => self.set_late_htlcs(id, htlcs),
@@ -233,6 +237,7 @@ impl Engine {
         }
         self.report_cover();
         self.report();
+        self.answer_askers();
     }
 
     pub fn take_effects(&mut self) -> Effects {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Txid};
 use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, tx};
-use quorum::{Channel, Spender, Story, Time};
+use quorum::{Channel, Spender, Story, Time, TransactionKind};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
 use crate::broadcaster::preimages::opening;
@@ -62,6 +62,7 @@ pub(crate) struct Case {
     pub resolved: bool,
     /// Something of ours cannot be claimed yet.
     pub waiting: bool,
+    pub locked: Vec<Locked>,
     /// Below this height, a preimage could still make an unspent HTLC ours.
     pub undecided_until: u32,
     /// An output that may be ours has yet to be looked up.
@@ -87,6 +88,14 @@ pub(crate) enum Fate {
     Spent(Spend),
 }
 
+/// An output of ours that a time lock holds. It is only for the operator.
+pub(crate) struct Locked {
+    pub kind: TransactionKind,
+    pub value: Amount,
+    pub until: u32,
+    pub deadline: u32,
+}
+
 /// What a case comes to at one height.
 #[derive(Default)]
 pub(crate) struct Assessment {
@@ -101,6 +110,7 @@ pub(crate) struct Assessment {
     /// The next height at which this changes with no transaction's help.
     pub wake: Option<u32>,
     pub waiting: bool,
+    pub locked: Vec<Locked>,
     pub resolved: bool,
 }
 
@@ -143,6 +153,7 @@ impl Case {
             ceded: BTreeMap::new(),
             resolved: false,
             waiting: true,
+            locked: Vec::new(),
             undecided_until: 0,
             is_partial: true,
             is_unread: true,
@@ -309,6 +320,9 @@ impl<'a> Assessor<'a> {
             let due =
                 self.is_revoked().then_some(confirmed + delay.saturating_sub(DELAY_MARGIN).max(PENALTY));
             self.add(place, Swept { outpoint, value, lock: Lock::ToLocal }, from + allowed, due);
+        } else if matches!(self.case.fates.get(&outpoint), Some(Fate::Unspent)) {
+            let (kind, deadline) = (TransactionKind::Sweep, from + allowed);
+            self.result.locked.push(Locked { kind, value, until: from, deadline });
         }
     }
 
@@ -366,7 +380,11 @@ impl<'a> Assessor<'a> {
                 let cap = if confirmed < last { last } else { u32::MAX };
                 self.add(place(expiry, Path::ByTimeout), swept(None), deadline.min(cap), Some(due.min(cap)));
             }
-            (Direction::Offered, _) => self.waiting_htlcs += value,
+            (Direction::Offered, _) => {
+                self.waiting_htlcs += value;
+                let (kind, deadline) = (TransactionKind::HtlcTimeout, expiry.saturating_add(PROMPT));
+                self.result.locked.push(Locked { kind, value, until: expiry, deadline });
+            }
         }
     }
 

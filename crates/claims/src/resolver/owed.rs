@@ -135,6 +135,7 @@ impl Engine {
         index.set_wake(id, assessment.wake);
         (case.resolved, case.waiting) = (assessment.resolved, assessment.waiting);
         (case.is_partial, case.undecided_until) = (assessment.is_partial, assessment.undecided_until);
+        case.locked = std::mem::take(&mut assessment.locked);
         case.is_unread &= case.closure.is_none() || assessment.is_partial;
         if case.is_incomplete() {
             incomplete.insert(id)

@@ -26,7 +26,7 @@ pub(crate) struct Siblings {
 }
 
 /// The script that an input spends, if it is as plain as it looks.
-pub(crate) fn script_by_witness(input: &TxIn) -> Option<ScriptBuf> {
+pub fn script_by_witness(input: &TxIn) -> Option<ScriptBuf> {
     let key = input.witness.nth(1).filter(|_| input.witness.len() == 2)?;
     Some(ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(key)))
 }

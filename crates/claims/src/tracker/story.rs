@@ -119,7 +119,7 @@ fn read(
         height: close.height,
         funding: params.funding,
     };
-    Some(Story { close, transactions })
+    Some(Story { close, transactions, holder_is_funder: Some(params.holder_is_funder) })
 }
 
 /// If both ends are the operator's, a cooperative close pays one address twice. The funder usually bears the fee, so the

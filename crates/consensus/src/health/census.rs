@@ -6,6 +6,8 @@ use channel::{ChannelName, NodeId};
 use quorum::Channel;
 use rustc_hash::FxHashMap;
 
+use crate::close::books::Graveyard;
+
 #[derive(Default)]
 pub(crate) struct Census {
     pub all: Counts,
@@ -13,6 +15,7 @@ pub(crate) struct Census {
     pub forked: BTreeSet<ChannelName>,
     /// Those with a proof of more than they have ever accepted.
     pub unexplained: BTreeSet<ChannelName>,
+    pub graveyard: Graveyard,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,6 +46,9 @@ impl Census {
 
     fn add(&mut self, record: &Channel) {
         self.count(record, u64::wrapping_add);
+        if record.pruned {
+            self.graveyard.add(record);
+        }
         self.forked.extend(record.is_forked().then_some(record.id));
         self.unexplained.extend((!record.explains(record.proven)).then_some(record.id));
     }

@@ -7,6 +7,7 @@ mod bad_blocks;
 mod batching;
 mod bench;
 mod births;
+mod books;
 mod bucket;
 mod checked_secrets;
 mod closing;

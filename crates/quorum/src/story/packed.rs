@@ -23,7 +23,7 @@ impl PackedStory {
         Self([origin, story.map(Self::pack)].into_iter().flatten().flatten().collect())
     }
 
-    fn pack(Story { close, transactions }: &Story) -> Vec<u8> {
+    fn pack(Story { close, transactions, holder_is_funder }: &Story) -> Vec<u8> {
         let ConfirmedClose { swept_sat, fees_sat, by, number, txid, height, funding } = *close;
         let mut bytes = [&[by as u8][..], &txid, &funding.txid].concat();
         put(&mut bytes, [funding.vout.into(), funding.value_sat, height.into(), transactions.len() as u64]);
@@ -36,10 +36,11 @@ impl PackedStory {
             let later_by = one.height.wrapping_sub(height);
             put(&mut bytes, [later_by.into(), one.claimed_sat, one.swept_sat, or_zero(one.fee_sat)]);
         }
+        bytes.extend(holder_is_funder.map(u8::from));
         bytes
     }
 
-    pub(crate) fn origin(&self) -> Origin {
+    pub fn origin(&self) -> Origin {
         self.parts().map(|(origin, _)| origin).unwrap_or_default()
     }
 
@@ -67,7 +68,12 @@ impl PackedStory {
         Some(Story {
             close: ConfirmedClose { swept_sat, fees_sat, by, number, txid, height, funding },
             transactions,
+            holder_is_funder: bytes.first().map(|flag| *flag != 0),
         })
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
     }
 
     pub fn is_empty(&self) -> bool {

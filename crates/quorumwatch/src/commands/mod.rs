@@ -5,6 +5,7 @@ mod bootstrap;
 mod certificates;
 mod chain;
 mod channel;
+mod claims;
 mod close;
 mod completions;
 mod decisions;
@@ -13,6 +14,7 @@ mod export_values;
 mod fee_wallet;
 mod gateway;
 mod init;
+mod ledger;
 mod moves;
 mod node;
 pub mod pool;
@@ -52,6 +54,10 @@ pub enum Command {
     Channel(channel::Args),
     /// Force-close channels
     Close(close::Args),
+    /// List what has yet to confirm, with its deadline, txid and fee
+    Claims(claims::Args),
+    /// Export what the channels' closes and the fee wallet have paid, as CSV or JSON
+    Ledger(ledger::Args),
     /// Say that a lost store's disk is gone for good, when `status` asks for that
     Replace(decisions::ReplaceArgs),
     /// Say that a store with no durable witness is the original, when `status` asks for that
@@ -112,6 +118,8 @@ impl Command {
             Self::Node(args) => block_on(node::run(args)),
             Self::Pool(args) => pool::run(args),
             Self::Channel(args) => block_on(channel::run(args)),
+            Self::Claims(args) => block_on(claims::run(args)),
+            Self::Ledger(args) => block_on(ledger::run(args)),
             Self::Close(args) => block_on(close::run(args)),
             Self::Replace(args) => block_on(decisions::replace(args)),
             Self::Attest(args) => block_on(decisions::attest(args)),

@@ -38,7 +38,9 @@ impl Inbox {
 
     pub fn notify(&self, notice: Notice) {
         self.post(|mail| {
-            if mail.notices.len() < MAX_NOTICES || !matches!(notice, Notice::Gossip { .. }) {
+            if mail.notices.len() < MAX_NOTICES
+                || !matches!(notice, Notice::Gossip { .. } | Notice::Asked(..))
+            {
                 mail.notices.push(notice);
             }
         });

@@ -47,11 +47,7 @@ impl RpcNode {
         running: watch::Receiver<()>,
     ) -> Result<Self, Error> {
         let ChainAccess { url, user, password_file, cookie_file } = access.clone();
-        let login = match (cookie_file, password_file) {
-            (Some(path), _) => Login::Cookie(path),
-            (None, Some(path)) => Login::PasswordFile { user, path },
-            (None, None) => Login::Password { user, password: String::new() },
-        };
+        let login = Login::from_files(user, password_file, cookie_file);
         let client = Client::with_login(&url, login)?;
         let [needed, look_ups, sends] = [NEEDED, LOOK_UP, SEND].map(|limit| client.with_patience(limit));
         Ok(Self { needed, look_ups, sends, delay: Mutex::default(), network, runtime, running })
@@ -125,7 +121,8 @@ impl Node for RpcNode {
     }
 
     fn spent_scripts(&self, hash: BlockHash) -> Result<Vec<Vec<ScriptBuf>>, Error> {
-        self.wait(self.needed.spent_scripts(hash))
+        let spent = self.wait(self.needed.spent_outputs(hash))?;
+        Ok(spent.into_iter().map(|of_one| of_one.into_iter().map(|it| it.script_pubkey).collect()).collect())
     }
 
     fn mined_fee(&self, txid: Txid, height: u32) -> Result<Option<Amount>, Error> {

@@ -17,6 +17,7 @@ async fn a_request_outside_the_certificates_role_is_refused() {
         ("operator", promise()),
         ("operator", changes()),
         ("node", changes()),
+        ("node", Body::Request(Request::Claims(ChannelName::MIN))),
         ("node", Body::Answer(Answer::FactsSaved(None))),
         ("replica4", promise()),
     ] {

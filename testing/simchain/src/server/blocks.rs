@@ -64,12 +64,14 @@ pub(super) fn summary(chain: &Chain, block: &Block) -> Outcome {
     Ok(reply)
 }
 
-/// Of each input it gives only the script that it spends.
+/// Of each input it gives only the output that it spends.
 pub(super) fn with_prevouts(chain: &Chain, block: &Block) -> Outcome {
     let mut reply = summary(chain, block)?;
-    let spent = chain.spent_scripts(block.block_hash()).ok_or_else(no_block)?;
-    let transactions = block.txdata.iter().zip(spent).map(|(tx, scripts)| {
-        let inputs = scripts.iter().map(|script| json!({"prevout": {"scriptPubKey": {"hex": script}}}));
+    let spent = chain.spent_outputs(block.block_hash()).ok_or_else(no_block)?;
+    let transactions = block.txdata.iter().zip(spent).map(|(tx, outputs)| {
+        let inputs = outputs.iter().map(
+            |it| json!({"prevout": {"value": it.value.to_btc(), "scriptPubKey": {"hex": it.script_pubkey}}}),
+        );
         json!({"txid": tx.compute_txid(), "vin": Vec::from_iter(inputs)})
     });
     reply["tx"] = transactions.collect();

@@ -1,0 +1,74 @@
+//! Answers an operator who asks what is owed, or what a span of blocks has brought. No decision rests on it.
+
+use std::collections::BTreeSet;
+
+use channel::ChannelName;
+use quorum::{Answer, Channel, ClaimsPage, StoriesPage, StoryCursor, StoryQuery};
+
+use crate::{Action, Notice, Replica, core::Core, job::ReplyTo};
+
+/// Who awaits an answer from the chain watcher.
+#[derive(Clone, Debug)]
+pub struct Asker(Box<ReplyTo>);
+
+/// What only the chain watcher knows, from a channel on.
+#[derive(Clone, Copy, Debug)]
+pub enum Question {
+    Claims(ChannelName),
+    Stories { first: u32, last: u32, from: ChannelName },
+}
+
+/// The tombstones by the blocks that their stories name, so that a period costs no more than it holds.
+#[derive(Default)]
+pub(crate) struct Graveyard(BTreeSet<(u32, ChannelName)>);
+
+impl Graveyard {
+    /// A fuller story may later name other blocks. An entry too many only costs an answer some bytes.
+    pub fn add(&mut self, tombstone: &Channel) {
+        if let Some(story) = tombstone.story.unpack() {
+            self.0.extend(story.heights().map(|height| (height, tombstone.id)));
+        }
+    }
+}
+
+pub(crate) fn ask_watcher(core: &mut Core, reply: ReplyTo, question: Question) {
+    core.effects.now.push(Action::Notify(Notice::Asked(Asker(reply.into()), question)));
+}
+
+pub(crate) fn stories(core: &mut Core, reply: ReplyTo, StoryQuery { first, last, from }: StoryQuery) {
+    let from = match from {
+        StoryCursor::Unburied(from) => {
+            return ask_watcher(core, reply, Question::Stories { first, last, from });
+        }
+        StoryCursor::Buried(height, channel) => (height, channel),
+    };
+    let mut entries = core.census.graveyard.0.range(from..).take_while(|(height, _)| *height <= last);
+    let (mut stories, mut bytes) = (Vec::new(), 0);
+    let next = entries.find(|(_, id)| {
+        let is_full = bytes >= StoriesPage::BYTES;
+        if !is_full {
+            let story = core.record(*id).story.clone();
+            bytes += size_of::<ChannelName>() + story.len();
+            stories.push((*id, story));
+        }
+        is_full
+    });
+    let next = next.map(|&(height, channel)| StoryCursor::Buried(height, channel));
+    answer_with_stories(core, reply, StoriesPage { stories, next, read_to: u32::MAX });
+}
+
+fn answer_with_stories(core: &mut Core, reply: ReplyTo, page: StoriesPage) {
+    let read_to = if core.trusted.every_channel() { page.read_to } else { 0 };
+    core.answer_now(reply, Answer::Stories(StoriesPage { read_to, ..page }.into()));
+}
+
+impl Replica {
+    pub fn tell_claims(&mut self, Asker(reply): Asker, mut page: ClaimsPage) {
+        page.is_whole &= self.core.trusted.every_channel();
+        self.core.answer_now(*reply, Answer::Claims(page.into()));
+    }
+
+    pub fn tell_stories(&mut self, Asker(reply): Asker, page: StoriesPage) {
+        answer_with_stories(&mut self.core, *reply, page);
+    }
+}
