@@ -32,6 +32,7 @@ use crate::{
     trust::{
         forks,
         marks::{self, Marks},
+        resumptions,
         suspicions::Suspicions,
         tripwire,
         trusted::{Evidence, Trusted},
@@ -280,6 +281,7 @@ impl Core {
     pub fn commit_with(&mut self, change: Change, state: Option<Arc<ChannelState>>) {
         if change.is_vote() {
             marks::keep_time(self);
+            resumptions::begin_counting(self);
         }
         self.has_uncounted_copy |= self.image.meta.trusted && change.copies_what_is_saved();
         if change.needs_flush() {

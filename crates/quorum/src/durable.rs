@@ -42,7 +42,8 @@ pub struct Meta {
     pub origin: Lives,
     pub tripwire: Tripwire,
     pub setback: Setback,
-    /// Follows from the log's changes, so counting a vote takes no room.
+    /// Follows from the log's changes, so counting a vote takes no room. The first is written out, since a log of 0.6.0
+    /// must count none: its checkpoints kept no count, so an older copy could seem to have voted more.
     pub last_vote: LastVote,
     /// Drawn anew whenever a store earns trust with no trusted peers to vouch for its data, as images must. The highest spreads.
     pub cold_start: Incarnation,
@@ -53,7 +54,7 @@ impl Meta {
     pub fn follow(&mut self, change: &Change) {
         if let Change::Meta(meta) = change {
             *self = Self { last_vote: self.last_vote.max(meta.last_vote), ..*meta };
-        } else if change.is_vote() {
+        } else if change.is_vote() && self.last_vote != LastVote::default() {
             self.last_vote = LastVote { life: self.admitted, count: self.last_vote.count + 1 };
         }
     }

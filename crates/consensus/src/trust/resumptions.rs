@@ -61,10 +61,21 @@ pub(crate) fn ask_operator(core: &mut Core) {
 /// All the copies of one flush count as one vote. A full disk keeps its reserve.
 pub(crate) fn count_copies(core: &mut Core) {
     if std::mem::take(&mut core.has_uncounted_copy) && !core.disk.is_full {
-        let meta = core.image.meta;
-        let last_vote = LastVote { life: meta.admitted, count: meta.last_vote.count + 1 };
-        core.commit(Change::Meta(Meta { last_vote, ..meta }));
+        count_one(core);
     }
+}
+
+/// To be called before each vote.
+pub(crate) fn begin_counting(core: &mut Core) {
+    if core.image.meta.last_vote == LastVote::default() {
+        count_one(core);
+    }
+}
+
+fn count_one(core: &mut Core) {
+    let meta = core.image.meta;
+    let last_vote = LastVote { life: meta.admitted, count: meta.last_vote.count + 1 };
+    core.commit(Change::Meta(Meta { last_vote, ..meta }));
 }
 
 fn change(core: &mut Core, edit: impl FnOnce(&mut Resumptions)) -> bool {

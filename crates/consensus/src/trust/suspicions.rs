@@ -162,9 +162,10 @@ pub(crate) fn start_looks(core: &mut Core, rounds: &mut Rounds) {
     }
 }
 
-/// A doubt that has been raised or lifted has settled it.
+/// A doubt that has been raised or lifted has settled it, and so has a loss that release 0.4.0 accepted.
 fn lacks(record: &Channel, signed: Option<u64>) -> bool {
     signed.is_some_and(|number| record.lacks_commitment(number))
+        && !record.is_from_before_an_accepted_loss()
         && !record.facts.iter().any(|fact| matches!(fact, Fact::Doubt(_)))
 }
 

@@ -34,3 +34,21 @@ fn a_late_proof_stops_only_its_channel_unless_that_was_opened_since_the_upgrade(
     replicas().for_each(|index| bench.restore(index, backups[usize::from(index)].clone()));
     bench.wait_until(|bench| behind(bench).len() == 5);
 }
+
+/// That is how such a channel is meant to end.
+#[test]
+fn a_peers_close_at_a_lost_commitment_puts_no_channel_in_doubt() {
+    let mut bench = Bench::new();
+    let mut backups = bench.disks.clone();
+    bench.advance(0, A, 1);
+    bench.silence_writers();
+    backups.iter_mut().for_each(|disk| disk.image.meta.setback = Setback::Accepted);
+    roll_back(&mut bench, &backups);
+    let (writer, opening) = (bench.new_writer(), bench.opening(NEW));
+    bench.save(writer, NEW, opening).unwrap();
+    for (closed, is_news) in [(A, false), (NEW, true)] {
+        bench.replicas[0].as_mut().unwrap().weigh_commitment(closed, 1);
+        bench.wait(1000);
+        assert_eq!([B, NEW].map(|id| bench.record(0, id).is_in_doubt()), [is_news; 2]);
+    }
+}

@@ -215,3 +215,47 @@ fn a_vote_that_a_power_cut_took_contests_nothing_however_late_its_news_arrives()
     bench.wait(100);
     assert!(bench.disks.iter().all(|disk| !disk.image.resumptions.were_ever_contested()));
 }
+
+/// That release kept no count, so a store's would be the length of its log, which a checkpoint cuts.
+#[test]
+fn nor_does_a_backup_from_0_6_0_whose_log_is_longer_than_its_stores() {
+    let mut bench = Bench::new();
+    let as_replayed = |disk: &Disk, votes_in_log: usize| {
+        let mut disk = disk.clone();
+        (disk.image.meta.last_vote, disk.image.resumptions) = Default::default();
+        let (id, stamp) = (ValueId(1).into(), Stamp::default());
+        let vote = Change::PutValue(Value { id, stamp, bytes: [].into() });
+        (0..votes_in_log).for_each(|_| disk.image.meta.follow(&vote));
+        disk
+    };
+    let backup = as_replayed(&bench.disks[0], 50);
+    bench.advance(0, A, 1);
+    bench.disks = bench.disks.each_ref().map(|disk| as_replayed(disk, 1));
+    black_out(&mut bench);
+    bench.restore(0, backup);
+    bench.wait(2000);
+    assert_eq!(bench.trusted().len(), 5);
+}
+
+/// The word is true, but its store missed the put, and the two others that count are images.
+#[test]
+fn one_attested_store_does_not_excuse_an_image_without_a_mark() {
+    let mut bench = Bench::new();
+    bench.bucket = Some(Bucket::default());
+    replicas().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(1_100);
+    let mut images = bench.disks.clone();
+    images[2..].iter_mut().for_each(|disk| disk.image.tokens.is_proven = false);
+    bench.connect_only(&[0, 1, 4]);
+    put(&mut bench, 0, 1);
+    let real = bench.disks.clone();
+    bench.silence_writers();
+    replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    bench.heal();
+    bench.wait(200);
+    bench.decide(2, Decision::Attest { run: bench.status(2).recovery.run.unwrap() });
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    let writer = bench.new_writer();
+    put(&mut bench, writer, 2);
+    assert_refused(&mut bench, writer, &real, &[4]);
+}

@@ -21,6 +21,14 @@ pub enum Setback {
     Marked,
 }
 
+const ANY_PROOF: Proven = Proven { saved_count: u64::MAX, revoked_count: u64::MAX };
+
+impl Channel {
+    pub fn is_from_before_an_accepted_loss(&self) -> bool {
+        self.displaced == ANY_PROOF
+    }
+}
+
 impl Setback {
     /// Whether the accepted loss may have taken the whole channel, which then has no record to mark.
     pub fn may_have_lost(self, view: &Channel) -> bool {
@@ -48,9 +56,8 @@ pub fn marks_for_setback(image: &Image) -> Vec<Change> {
     if image.meta.setback != Setback::Accepted {
         return Vec::new();
     }
-    let displaced = Proven { saved_count: u64::MAX, revoked_count: u64::MAX };
     let mark = |record: &Arc<Channel>| Change::Merge {
-        record: Channel { displaced, ..Channel::empty(record.id) }.into(),
+        record: Channel { displaced: ANY_PROOF, ..Channel::empty(record.id) }.into(),
         history: Vec::new(),
     };
     let done = Change::Meta(Meta { setback: Setback::Marked, ..image.meta });

@@ -48,7 +48,7 @@ impl Folders {
     pub fn filled(flushes: usize) -> (Self, Store, Model) {
         let (folders, mut model) = (Self::new(), Model::default());
         let mut store = open(&folders.config).unwrap().store;
-        store.append([model.apply(traffic::meta(1, true))]).unwrap();
+        store.append([model.apply(traffic::counting())]).unwrap();
         work(&mut store, &mut model, flushes);
         (folders, store, model)
     }

@@ -51,7 +51,6 @@ fn version_1_still_reads() {
         (record.past_htlcs, record.past_rows, record.shares) = Default::default();
         record.facts.retain(|fact| !matches!(fact, Fact::EndedOffer(_)));
     }
-    model.image.meta.last_vote = Default::default();
     changes(&mut model, 20);
     model.image.meta.birth = Some(Birth::FIRST_RELEASE);
 

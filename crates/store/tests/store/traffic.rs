@@ -8,7 +8,7 @@ use channel::{
     Revocation, Secret, Signature, Step, Update,
 };
 use lightning::ln::chan_utils::build_commitment_secret;
-use quorum::{Change, Fact, Image, Incarnation, Meta, Stamp, Vector};
+use quorum::{Change, Fact, Image, Incarnation, LastVote, Meta, Stamp, Vector};
 
 const FUNDING_SAT: u64 = 10_000_000;
 const HTLC_SAT: u64 = 5_000;
@@ -89,9 +89,18 @@ pub fn meta(counter: u32, trusted: bool) -> Change {
     Change::Meta(Meta { vector: Vector([Incarnation { counter, random: 7 }; 5]), trusted, ..Meta::default() })
 }
 
-/// The same from a store whose rejoin has had its first pages.
+/// The same from a store whose rejoin has had its first pages, and that counts its votes.
 #[allow(dead_code, reason = "the examples share this file")]
 pub fn admitted(counter: u32, trusted: bool) -> Change {
     let Change::Meta(meta) = meta(counter, trusted) else { unreachable!() };
-    Change::Meta(Meta { admitted: meta.vector.of(0), ..meta })
+    Change::Meta(Meta { admitted: meta.vector.of(0), last_vote: FIRST_VOTE, ..meta })
+}
+
+const FIRST_VOTE: LastVote = LastVote { life: Incarnation { counter: 0, random: 0 }, count: 1 };
+
+/// The first record of a trusted store that counts its votes.
+#[allow(dead_code, reason = "the examples share this file")]
+pub fn counting() -> Change {
+    let Change::Meta(meta) = meta(1, true) else { unreachable!() };
+    Change::Meta(Meta { last_vote: FIRST_VOTE, ..meta })
 }

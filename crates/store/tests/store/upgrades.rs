@@ -38,7 +38,6 @@ fn an_upgrade_that_is_killed_leaves_a_store_that_is_untouched_or_that_earlier_re
     let values = [value(1, 1, b"first"), value(2, 2, b""), value(3, 3, &[7; 50_000])];
     put_in_records(&aged.folders, &values);
     values.iter().for_each(|value| _ = aged.model.apply(quorum::Change::PutValue(value.clone())));
-    aged.model.image.meta.last_vote.count -= values.len() as u64;
     let config = &aged.folders.config;
     let (data, before) = (&config.data, config.data.with_extension("before"));
     give_version(data, 2);

@@ -508,6 +508,24 @@ fn beside_three_trusted_replicas_that_disk_needs_no_word() {
     assert_eq!(number_in_the_end(&mut bench), 0);
 }
 
+/// This is a limit: the step may have been saved, and the word false.
+#[test]
+fn it_can_with_a_real_disk_whose_contest_the_operator_has_dismissed() {
+    let mut bench = Bench::new();
+    let (images, step) = (bench.disks.clone(), bench.next_step(A, 1));
+    strand(&mut bench, A, step);
+    let real = bench.disks[0].clone();
+    bench.heal();
+    black_out_with(&mut bench, &images[..2], 0);
+    let writer = bench.new_writer();
+    bench.wait(500);
+    assert_eq!(read(&mut bench, writer).holder_number(), Some(0));
+    bench.restore(0, real);
+    dismiss(&mut bench, 0);
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    assert_eq!(number_in_the_end(&mut bench), 1);
+}
+
 /// Power is cut as commitment 0 is revoked. Whole images run, and the real machines return one at a time.
 fn return_beside_images(on_images: impl FnOnce(&mut Bench)) -> Bench {
     let mut bench = Bench::new();
