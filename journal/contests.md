@@ -16,7 +16,7 @@ The model (`testing/model/src/resumptions.rs`) shows that a disk contests just i
 
 - *The last resumption is enough.* A plain blackout on the images would then hide the real disks again. Each slot keeps 16. They are a record of their own, since `Meta` is part of every change's size.
 - *Votes are enough.* A replica that the writer does not reach holds the same updates as copies. A trusted store now counts those too, once a flush. Counting them as the log is replayed failed the store's tests, since a store also writes merges of its own.
-- *Every whole store should be counted.* While the bucket is away, three real disks resume beside two images that nothing vouches for, and the fourth real disk then stopped them (seeds 157 and 158 of the restores). Passing over every store that nothing vouched for was wrong too, since marks alone can let in three images beside it. Only `attest` for others now passes a store over.
+- *Every whole store should be counted.* While the bucket is away, three real disks resume beside two images that nothing vouches for, and the fourth real disk then stopped them (seeds 157 and 158 of the restores). Passing over every store that nothing vouched for was wrong too, since marks alone can let in three images beside it. [So was one `attest`](bugs/one-attest-lets-values-merge.md). It now takes three stores that need no mark.
 - *A count can follow from any log.* [Not from one of 0.6.0](bugs/backup-of-0-6-0-contests.md).
 - *Every resumption begins a life.* With `trust_after_reboot` none does, so the count leaps by 2^40.
 

@@ -22,7 +22,7 @@ struct Stretch {
 /// Stored. The later one wins a merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Standing {
-    /// The operator has attested others and not this store, so its real disk may return as it likes.
+    /// Three other stores were attested or never lost power, so its real disk may return as it likes.
     Unvouched,
     Unused,
     Contested,

@@ -4,7 +4,7 @@
 //! the [resumption](Resumptions): every store stops voting and copying, and both histories stay as they are. One image
 //! among sound disks looks the same, and only the operator can say that it was alone.
 
-use quorum::{Change, LastVote, Meta, Page, Resumptions, Vouching};
+use quorum::{Change, LastVote, MAJORITY, Meta, Page, Resumptions, Vouching};
 
 use crate::{Replica, core::Core, trust::marks};
 
@@ -20,8 +20,11 @@ pub(crate) fn note_comparison<'a>(core: &mut Core, pages: impl Iterator<Item = (
     let own = (core.index, core.is_lost(), marks::vouching(core), marks::newest_held(core));
     let stores = pages.map(|(peer, page)| (peer, page.blank, page.vouching, page.held)).chain([own]);
     let stores = Vec::from_iter(stores);
-    // Marks alone may have let in three images, and a store without one is then as old as they.
-    let has_word = stores.iter().any(|(_, _, vouching, _)| *vouching == Vouching::Operator);
+    // Marks may have let in the other holders' images, and a store without one is then as old as they.
+    let is_sure =
+        |is_lost: bool, vouching| !is_lost && matches!(vouching, Vouching::Operator | Vouching::Memory);
+    let has_word =
+        stores.iter().filter(|(_, is_lost, vouching, _)| is_sure(*is_lost, *vouching)).count() >= MAJORITY;
     let vector = core.vector();
     change(core, |all| {
         for (slot, is_lost, vouching, held) in stores {
