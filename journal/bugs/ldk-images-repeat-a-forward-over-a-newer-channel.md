@@ -15,4 +15,5 @@ Holding it until the payer times it out on chain closes a sound channel in the f
 An honest peer could hand back the newer channel's id through BOLT 1's peer storage, but the peer is who gains by silence. Ids from a counter would be worse than the bug: images would reuse keys whose secrets are out.
 
 **A second reader** found that the argument holds for a known channel with a silent peer, for a false `attest` and for a restored bucket, as long as no forward waits for an outside write.
-It does not hold for a newer channel on images that pass their marks. An opening could wait until its voters have landed a later mark, which costs a second for each channel. Only a zero-conf channel can open and forward within that window, and that case is [an open bug](ldk-zero-conf-channel-outruns-the-marks.md).
+It does not hold for a newer channel on images that pass their marks. An opening could wait until its voters have landed a later mark, which costs a second for each channel. Only a zero-conf channel can open and forward within that window.
+That cure is not taken, since [no answer waits for a mark](../marks.md). It would also leave the same loss to a silent peer with an older channel.

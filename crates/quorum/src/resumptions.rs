@@ -65,20 +65,6 @@ impl Resumptions {
         self.standing(Standing::Unused).any(|stretch| stretch.holds(slot, vote))
     }
 
-    /// A store from before that life of the slot cannot tell whether the cluster has resumed on images since.
-    pub fn ask_operator(&mut self, slot: u8, life: Incarnation) {
-        self.add(Stretch::question(slot, life), Standing::Contested);
-    }
-
-    pub fn has_operator_answered(&self, slot: u8, life: Incarnation) -> bool {
-        self.stretches.get(&Stretch::question(slot, life)) == Some(&Standing::Dismissed)
-    }
-
-    /// Whether a store with that last vote has contested a resumption, and the operator has overruled it.
-    pub fn has_dismissed(&self, slot: u8, vote: LastVote) -> bool {
-        self.standing(Standing::Dismissed).any(|stretch| stretch.holds(slot, vote))
-    }
-
     pub fn dismiss(&mut self) {
         for stretch in Vec::from_iter(self.standing(Standing::Contested)) {
             self.stretches.insert(stretch, Standing::Dismissed);
@@ -125,12 +111,6 @@ impl Resumptions {
 }
 
 impl Stretch {
-    /// It holds no vote, and sorts after every resumption up to that life.
-    fn question(slot: u8, life: Incarnation) -> Self {
-        let end = LastVote { life, count: u64::MAX };
-        Self { slot, next: end, held: end }
-    }
-
     fn holds(&self, slot: u8, vote: LastVote) -> bool {
         self.slot == slot && self.held < vote && vote < self.next
     }

@@ -12,12 +12,7 @@ use quorum::{
     Change, Channel, Fact, Image, MAJORITY, Page, RecordCopy, RecordId, RecordSummary, Scope, Stamp,
 };
 
-use crate::{
-    core::Core,
-    repair::merge::Merge,
-    tails::displaced_tails,
-    trust::{rejoin_quorum::Store, resumptions},
-};
+use crate::{core::Core, repair::merge::Merge, tails::displaced_tails, trust::rejoin_quorum::Store};
 
 /// Those held when the rejoin began, or copied from a doubted peer. Any other may be of an update that is newer than the pages.
 #[derive(Default)]
@@ -69,12 +64,14 @@ pub(crate) fn drop_unless_proven(core: &mut Core, lone: &[ChannelName], end: Opt
 /// For a store in whose place another has rejoined, before it gives a page. A peer accepts nothing of a writer that it has promised past, so even its
 /// image from then on holds what it accepted. If the tail was saved, one of three such peers gives it back.
 ///
-/// That fails only if the cluster has resumed on images since. Returns false if a tail stays since that may be so.
-pub(crate) fn drop_those_promised_past(core: &mut Core, peers: &[(Store, &Page)]) -> bool {
+/// That fails only if the cluster has resumed on images since, which this store can rule out unless its slot was lost then.
+pub(crate) fn drop_those_promised_past(core: &mut Core, peers: &[(Store, &Page)]) {
     let (meta, me) = (&core.image.meta, core.index);
     let is_superseded = meta.blank && core.image.damage.is_none() && meta.admitted < meta.rejoined.of(me);
-    if !is_superseded || core.image.resumptions.has_dismissed(me, meta.last_vote) {
-        return true;
+    // An empty store has cast no vote, and has only copies.
+    let was_empty = meta.admitted == Default::default() && meta.last_vote == Default::default();
+    if !is_superseded || !(was_empty || core.image.resumptions.descend_from(me, meta.last_vote)) {
+        return;
     }
     let is_promised_past = |(id, stamp): &&(ChannelName, Stamp)| {
         let is_past = |(store, page): &&(Store, &Page)| {
@@ -84,11 +81,7 @@ pub(crate) fn drop_those_promised_past(core: &mut Core, peers: &[(Store, &Page)]
         peers.iter().filter(is_past).count() >= MAJORITY
     };
     let denied = Vec::from_iter(core.doubted_tails.0.iter().filter(is_promised_past).map(|(id, _)| *id));
-    if !resumptions::is_merely_old(core) {
-        return !denied.iter().any(|id| is_still_doubted(core, &core.record(*id)));
-    }
     drop_unless_proven(core, &denied, None);
-    true
 }
 
 fn is_still_doubted(core: &Core, record: &Channel) -> bool {

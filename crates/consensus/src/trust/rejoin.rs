@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quorum::{
-    Change, Extent, Incarnation, MAJORITY, Meta, Page, RecordId, ReplicaSet, Request, Scope, Time, Trust,
-    Vector, doubled,
+    Change, Extent, Incarnation, Meta, Page, RecordId, ReplicaSet, Request, Scope, Time, Trust, Vector,
+    doubled,
 };
 
 use crate::{
@@ -216,13 +216,7 @@ impl Rejoin {
         let lack = self.quorum_once_readmitted(core).err();
         let stores = self.sweep.pages().map(|(peer, page)| (store_of(core, peer, page), page));
         let whole = Vec::from_iter(stores.filter(|(store, _)| !store.is_lost || store.damage.is_some()));
-        let is_settled = lone_tails::drop_those_promised_past(core, &whole);
-        // Three trusted peers settle such a tail by themselves.
-        let trusted = self.sweep.pages().filter(|(_, page)| !page.is_rejoining).count();
-        if !is_settled && trusted < MAJORITY && matches!(lack, None | Some(Lack::Replacement | Lack::Claims))
-        {
-            return resumptions::ask_operator(core);
-        }
+        lone_tails::drop_those_promised_past(core, &whole);
         // After `replace` no real disk is awaited, and its peers' rejoins need its pages. Those would show its tails.
         let awaits_promises = lack == Some(Lack::Pages) && !core.doubted_tails.is_empty();
         match lack.filter(|_| awaits_promises || !core.trusted.is_replaced()) {

@@ -47,20 +47,6 @@ pub(crate) fn note_exact_store(core: &mut Core) {
     change(core, |all| all.note_whole(me, held, next, false));
 }
 
-/// Whether this superseded store is sure to be an old disk, and no real one whose images have served.
-pub(crate) fn is_merely_old(core: &Core) -> bool {
-    let (meta, me, all) = (&core.image.meta, core.index, &core.image.resumptions);
-    // An empty store has cast no vote, and has only copies.
-    let was_empty = meta.admitted == Default::default() && meta.last_vote == Default::default();
-    was_empty || all.descend_from(me, meta.last_vote) || all.has_operator_answered(me, meta.rejoined.of(me))
-}
-
-/// Stops the cluster as a real disk does, until the operator says that this store is merely old.
-pub(crate) fn ask_operator(core: &mut Core) {
-    let (me, life) = (core.index, core.image.meta.rejoined.of(core.index));
-    change(core, |all| all.ask_operator(me, life));
-}
-
 /// All the copies of one flush count as one vote. A full disk keeps its reserve.
 pub(crate) fn count_copies(core: &mut Core) {
     if std::mem::take(&mut core.has_uncounted_copy) && !core.disk.is_full {

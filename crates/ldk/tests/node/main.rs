@@ -179,7 +179,6 @@ fn main() -> Result<()> {
         moves::a_second_greeting_on_an_adopted_channel_proves_nothing,
         moves::the_node_can_sign_for_every_output_that_is_its_to_sweep,
         openings::no_funding_goes_out_before_the_cluster_has_a_commitment,
-        openings::a_zero_conf_channel_waits_for_marks,
         openings::an_opening_that_never_reached_the_cluster_is_closed,
         openings::the_static_backup_names_each_peer_also_on_a_new_host,
         openings::a_backup_that_lacks_an_unused_channel_is_refused,

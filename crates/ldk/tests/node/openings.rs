@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Result, ensure};
 use lab::Cluster;
 use ldk_rig::{
-    chain, old_cluster,
+    chain,
     payments::Hop,
     scene::{self, Guarded, refused},
     world::{CHANNEL_SAT, PATIENCE},
@@ -36,20 +36,6 @@ pub fn no_funding_goes_out_before_the_cluster_has_a_commitment(cluster: &Arc<Clu
     world.crash_b();
     world.end_outage()?;
     world.start_b(image)
-}
-
-/// Images from before the opening pass until later marks have landed, and know nothing of a forward over it.
-pub fn a_zero_conf_channel_waits_for_marks(cluster: &Arc<Cluster>) -> Result<()> {
-    let mut world: Guarded = scene::start(cluster)?;
-    world.books.takes_zero_conf = true;
-    let began = Instant::now();
-    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
-    world.run_until("the channel", |world| !world.b().manager.list_usable_channels().is_empty())?;
-    let statuses = old_cluster::statuses(&world);
-    let is_newer = |ms: &u64| Duration::from_millis(*ms) < began.elapsed();
-    let marked = statuses.iter().filter_map(|it| it.recovery.marks.confirmed_ms_ago).filter(is_newer).count();
-    open_bug::expect_race!("ldk-zero-conf-channel-outruns-the-marks", marked, right: 5, today: 0..5);
-    Ok(())
 }
 
 pub fn an_opening_that_never_reached_the_cluster_is_closed(cluster: &Arc<Cluster>) -> Result<()> {

@@ -241,6 +241,10 @@ impl Restores {
                 if status.recovery.awaits_attest && !needs_no_operator {
                     run.decide(status.replica, |run| Decision::Attest { run });
                 }
+                // An image that no mark exposed has rejoined beside three real disks, which may have been images too.
+                if !status.recovery.contested.is_empty() && !needs_no_operator {
+                    run.decide(status.replica, |run| Decision::Dismiss { run });
+                }
             }
             run.cluster.statuses().all(|status| status.trust == Trust::Trusted)
         });

@@ -103,7 +103,7 @@ fn full_disks_deny_no_opening_that_they_cannot_veto() {
     assert_eq!(bench.run(writer, Operation::Read { channel: C }).err(), Some(Refusal::DisksFull.into()));
 }
 
-/// The stores hold what they would if the step had never been saved, so only the operator can tell.
+/// The stores hold what they would if the step had never been saved, so no rule may drop it from an old disk here.
 #[test]
 fn a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_denied() {
     let mut bench = Bench::new();
@@ -117,7 +117,6 @@ fn a_real_disk_that_returns_in_a_blackout_keeps_the_update_that_images_have_deni
     bench.wait(500);
     assert_eq!(read(&mut bench, writer).seq, 0);
 
-    super::tails::assert_operator_is_asked(&mut bench, real);
-    assert!(bench.close(writer, A).is_err());
-    assert_eq!(bench.record(0, A).tail.as_ref().unwrap().state.holder_number(), Some(1));
+    black_out_with(&mut bench, &[real], 0);
+    assert_eq!(number_in_the_end(&mut bench), 1);
 }

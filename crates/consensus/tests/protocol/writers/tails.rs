@@ -472,40 +472,22 @@ fn nor_in_a_blackout() {
     }
 }
 
-/// Starts that disk as replica 0 in a blackout, which neither `replace` nor time then ends.
-pub(super) fn assert_operator_is_asked(bench: &mut Bench, disk: Disk) {
-    replicas().for_each(|index| bench.kill(index));
-    bench.restore(0, disk);
-    (1..5).for_each(|index| bench.start(index, Condition::Unproven));
-    bench.wait(1000);
-    bench.replace(0);
-    bench.wait(3000);
-    assert!(bench.trusted().is_empty());
-    assert!(replicas().all(|index| bench.status(index).recovery.contested == [0]));
-}
-
 /// The cluster may then have resumed on four images, and this be the last disk with a saved update.
 #[test]
-fn if_the_slot_was_lost_in_an_earlier_blackout_the_step_goes_at_the_operators_word() {
-    for blackouts in [0, 20] {
+fn it_can_if_the_slot_was_lost_in_an_earlier_blackout_but_only_until_the_channels_next_step() {
+    for has_moved in [false, true] {
+        let before = Bench::new().peers[&A].clone();
         let (mut bench, [old, _]) = read_past_old_disks();
-        let lost = if blackouts == 0 { vec![Disk::default()] } else { Vec::new() };
-        (0..=blackouts).for_each(|_| black_out_with(&mut bench, &lost, 0));
-        assert_operator_is_asked(&mut bench, old);
-        dismiss(&mut bench, 0);
-        bench.wait_until(|bench| bench.trusted().len() == 5);
-        assert_eq!(number_in_the_end(&mut bench), 0, "{blackouts} blackouts");
+        let unshown = old.image.channels[&A].tail.as_ref().unwrap().state.digest;
+        if has_moved {
+            bench.peers.insert(A, before);
+            bench.advance(1, A, 2);
+        }
+        black_out_with(&mut bench, &[Disk::default()], 0);
+        black_out_with(&mut bench, &[old], 0);
+        let writer = restart(&mut bench);
+        assert_eq!(read(&mut bench, writer).digest == unshown, !has_moved);
     }
-}
-
-#[test]
-fn beside_three_trusted_replicas_that_disk_needs_no_word() {
-    let (mut bench, [old, _]) = read_past_old_disks();
-    black_out_with(&mut bench, &[Disk::default()], 0);
-    bench.start(1, Condition::Unproven);
-    bench.restore(0, old);
-    bench.wait_until(|bench| bench.trusted().len() == 5);
-    assert_eq!(number_in_the_end(&mut bench), 0);
 }
 
 /// This is a limit: the step may have been saved, and the word false.
