@@ -205,6 +205,8 @@ impl Plan {
             (Fault::Unplug, 10),
             (Fault::Replug, 60),
             (Fault::Bootstrap, 5),
+            // Only here is a stall followed by a restore.
+            (Fault::WitnessStalls, 30),
             (Fault::GiveReplace, dice.pick(&[0, 20, 60])),
             (Fault::LongAbsence, dice.pick(&[0, 20])),
             (Fault::Starve, 20),
