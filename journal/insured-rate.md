@@ -121,7 +121,21 @@ The sum follows the insured rate down, as admission does: an HTLC that came at 3
 ### The sieges again
 
 Free slots leave a wallet so much to spare that the old sieges would pass for that reason. So half of them now count no free slots, and in the other half channels have 2 to 483 slots, which payers mostly fill. Eight in ten have an outage, and 15% have forty ordered closes.
-Of 1254 fresh ones, from seeds 400000 and 410000 on, **two lost HTLCs**, both after an outage that left two blocks. Their wallets had the sum but [too few coins](bugs/large-coin-serves-one-last-claim.md), so the aim of no loss is still missed.
+Of 1254 fresh ones, from seeds 400000 and 410000 on, **two lost HTLCs**, both after an outage that left two blocks. Their wallets had the sum but [too few coins](bugs/large-coin-serves-one-last-claim.md), which the next change mends.
+
+### Coins ahead of admission
+
+Two kinds of siege were added for that. At the *brink* the wallet has up to three coins, and the outage leaves two blocks. In a *sudden* one that outage also begins as the last HTLC is admitted.
+
+| the calm wallet | the two seeds | sieges that lose HTLCs |
+| --- | --- | --- |
+| cuts its largest coin, for each claim | both lost | 1 of 300 at the brink |
+| and for each close | one lost | not run |
+| pools its large coins, and cuts them to the average transaction | both won | 0 of 600 at the brink, and 1 of 40 sudden ones |
+| **and keeps two coins for each idle channel, up to 100** | both won | 0 of 600 sudden ones, and 0 of 210 of the usual draw |
+
+We guessed that cutting for the pending HTLCs would end it, but the sieges had always left two blocks for that split. A wallet with one channel is not cut ahead, since its only coin was then in a split when its close was ordered.
+A second change output on a close was not built: a lone coin would still pay for only one close. Nor was admission by coins, since the writer does not know a payment's channel.
 
 ### The cost to updates
 

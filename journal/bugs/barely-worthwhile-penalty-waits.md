@@ -28,3 +28,6 @@ No choice of bids serves both. The only other way ahead is a fee coin that pays 
 The closes get the choice, since they hold whole channels, and these outputs bring at most the closes' premium on their own weight.
 
 **Bound.** It takes three blocks of closes that were out before the cheat, and outputs that cannot pay those closes' rate. The first block with room takes them, so the wait ends with the mass close. It loses no money, since the cheater can take these outputs only after its delay.
+
+**A second reader** found that the argument holds for every way that loses no money, and no further. A fee coin would serve both at a sure loss, and evicting our own closes costs their whole fee.
+It also needs six blocks to be promised through a burst: given time for a raise after each block, the cheap tail serves both. And 10,000 closes without HTLCs fill only 4.6 blocks, so for them the burst must have five.

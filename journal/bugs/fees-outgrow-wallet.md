@@ -18,5 +18,5 @@
 - **Admitting only what is safe at any rate.** An HTLC is worth claiming until its fee is 90% of it, so the wallet would have to hold 90% of all that is pending: 87,000,000 sat for 966 forwards of 100,000 sat.
   That is the only rule that loses nothing. Any wallet that admits more loses at some rate, so this is the operator's choice of size, which `status` guides.
 
-**Bound.** Nothing that was admitted and is worth its fee is lost to a rise up to the insured rate. [Later padding](padding-empties-the-wallet.md) and [ordered closes](ordered-closes-spend-the-insurance.md) can still take its part of the wallet, and so, rarely, can [premiums after an outage](last-premiums-leave-crumbs.md). `status` names the rate that the wallet covers now.
+**Bound.** Nothing that was admitted and is worth its fee is lost to a rise up to the insured rate. `status` names the rate that the wallet covers now.
 Above it, [the ledger](../fee-wallet-ledger.md) gives up the least valuable, and claims at least 90% as many as the wallet can pay for.

@@ -8,7 +8,7 @@ from faults.rig.channel import Channel
 from faults.rig.cluster import Cluster
 from faults.rig.disks import HUNG_MS, SlowDisk
 from faults.rig.node_proxy import Forward, HttpFailure, Json
-from faults.rig.scenes import channels, claims_in_time, mine_until_spent, owed
+from faults.rig.scenes import claims_in_time, mine_until_spent, owed
 from faults.rig.verdict import require
 from faults.rig.waiting import until
 
@@ -16,11 +16,13 @@ from faults.rig.waiting import until
 # Which replica owns the coin goes by its hash, so one run in 800 never gives it to the hung one.
 def test_the_only_coin_passes_from_a_replica_whose_disk_hangs(cleanup: ExitStack) -> None:
     cluster = Cluster(cleanup, coins=[700_000])
-    disk, closing = SlowDisk(cluster, 4), channels(cluster, 30)
+    disk = SlowDisk(cluster, 4)
     cluster.chain.ask(10)
     disk.delay_flushes(HUNG_MS)
     cluster.mine(pause=6, seen_by=range(4))
-    for channel in closing:
+    for _ in range(30):
+        # With several open at once, the coin would be split.
+        channel = Channel(cluster)
         cluster.writer.close(channel.id, 6)
         for _ in range(6):
             if channel.funding not in cluster.chain.spent:

@@ -60,7 +60,7 @@ pub(crate) struct Sums {
     pub worst_sat: u64,
     pub worst_vb: u64,
     /// Of those that are ours, as admission counts it and at the stress rate.
-    insured_sat: u64,
+    pub insured_sat: u64,
     pub stress_sat: u64,
     /// What padding could add to that, should the received ones become ours.
     incoming_padding_sat: u64,

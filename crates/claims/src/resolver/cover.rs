@@ -47,7 +47,7 @@ impl Engine {
         self.command(Command::SetCover(as_of.map(|as_of| self.measure(as_of))));
     }
 
-    fn idle_channels(&self) -> u64 {
+    pub(super) fn idle_channels(&self) -> u64 {
         let counted = self.forecast.exposure.nodes().values().map(NodeExposure::closes).sum();
         self.unclosed_channels().saturating_sub(counted)
     }

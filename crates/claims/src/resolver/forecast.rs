@@ -203,15 +203,24 @@ impl Engine {
     }
 
     /// A coin serves one transaction a block, and an outage may leave no block for a split. So the wallet keeps one for
-    /// each transaction that our HTLCs could need at once, and a spare, each large enough for a claim at the insured
-    /// rate. `None` once an HTLC calls for its close: the plan then splits for the claims themselves.
+    /// each close and claim that our HTLCs could need, and a spare, each of the size that those take on average at the
+    /// insured rate. `None` once an HTLC calls for its close: the plan then splits for the claims themselves.
     pub(crate) fn coins_for_htlcs(&self) -> Option<(u64, Amount)> {
         let exposure = &self.forecast.exposure;
-        let (transactions, height) = (exposure.sums().transactions, self.tracker.height());
+        let (sums, rates, height) = (exposure.sums(), exposure.rates(), self.tracker.height());
+        let pending = if sums.transactions > 0 { sums.closes + sums.transactions } else { 0 };
+        // The outage may come right after the HTLCs, so idle channels count too. One alone can go on with its change.
+        let looks_ahead = self.unclosed_channels() > 1 && self.pending.ordered_closes() == 0;
+        let ahead = if looks_ahead { 2 * self.idle_channels() } else { 0 };
+        let wanted = (pending + ahead).min(Reserve::SPARE_COINS - 1).max(pending) + 1;
         let is_calm = !exposure.has_last_block_in(height + 1..height + RECEIVED_LEAD + 2);
-        let claim_sat = exposure.rates().insured.claim_sat(u64::MAX, true);
-        let least = Amount::from_sat(claim_sat.max(2 * exposure.rates().going.close_sat(0)));
-        (self.keeps_reserve && transactions > 0 && is_calm).then_some((transactions + 1, least))
+        (self.keeps_reserve && wanted > 1 && is_calm).then(|| {
+            let held_sat = self.wallet.can_pay(self.forecast.going_rate()).to_sat();
+            let mean_sat = sums.insured_sat.min(held_sat) * 100 / Prices::TO_WIN_PERCENT / wanted;
+            let claim_sat = rates.insured.claim_sat(u64::MAX, true);
+            let least_sat = if ahead == 0 { claim_sat } else { claim_sat.midpoint(rates.insured.close_sat(1)) };
+            (wanted, Amount::from_sat(mean_sat.max(least_sat).max(2 * rates.going.close_sat(0))))
+        })
     }
 
     /// No withdrawal leaves less.
@@ -238,6 +247,7 @@ impl Engine {
     }
 
     /// For tests whose peers add nothing, where the sum kept against padding would hide a fault.
+    #[cfg(feature = "simchain")]
     pub fn ignore_free_slots(&mut self) {
         self.forecast.ignores_free_slots = true;
     }

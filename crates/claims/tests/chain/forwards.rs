@@ -947,6 +947,24 @@ fn the_recommended_wallet_admits_the_forwards_that_the_manual_promises() {
     assert_eq!([admitted(50, 500_000), admitted(1, 1_000_000), admitted(1, 100_000)], [200, 17, 77]);
 }
 
+/// It has LDK's slots, and one old channel without limits. Payments are from 1,000 to 1,000,000 sat, evenly in their logarithm.
+#[test]
+fn the_recommended_wallet_serves_a_router_with_a_hundred_forwards_pending() {
+    let coins = vec![Reserve::COIN_SAT; Reserve::recommended(100).coins];
+    let mut world = World::on(simchain::Chain::without_script_checks(), &coins);
+    let ids = Vec::from_iter((0..100).map(|n| world.open_limited_to(if n == 0 { 483 } else { 15 })));
+    let mut pending = vec![Vec::new(); ids.len()];
+    world.wait(1_000);
+    for n in 0..100 {
+        let sat = (1_000.0 * 1_000_f64.powf(f64::from(n * 37 % 100) / 99.0)) as u64;
+        for (place, direction, blocks) in [(n, Received, 80), ((n * 7 + 3) % 100, Offered, 40)] {
+            let htlcs = &mut pending[place as usize];
+            htlcs.push(world.htlc(direction, n, sat, blocks + n));
+            assert_eq!(cause(world.carry(ids[place as usize], htlcs)), None, "forward {n}");
+        }
+    }
+}
+
 /// They fill a channel, are the dearest of their kind, and come at once.
 #[test]
 fn the_least_insured_rate_admits_a_channels_worth_of_forwards_beside_as_many_tiny_ones() {

@@ -51,6 +51,10 @@ enum Twist {
     Outage,
     /// Admission counts no free slots, as if there were none.
     Tight,
+    /// The wallet has up to three coins, and the outage leaves two blocks.
+    Brink,
+    /// That outage begins as the last HTLC is admitted.
+    Sudden,
 }
 
 struct Siege {
@@ -77,6 +81,19 @@ impl Siege {
         Self::draw_with(seed, slots, &Vec::from_iter(twists))
     }
 
+    fn at_the_brink(seed: u64) -> Self {
+        let (slots, twist) = [(483, Twist::Tight), (8, Twist::Padding)][seed as usize % 2];
+        Self::draw_with(seed, slots, &[twist, Twist::Brink])
+    }
+
+    fn sudden(seed: u64) -> Self {
+        let mut siege = Self::at_the_brink(seed);
+        siege.twists.push(Twist::Sudden);
+        // The wallet and the channels are not new.
+        siege.world.mine_slowly_to(siege.start + 2);
+        Self { start: siege.world.height(), ..siege }
+    }
+
     fn draw_with(seed: u64, slots: usize, twists: &[Twist]) -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let (setting, calm) = (
@@ -86,6 +103,7 @@ impl Siege {
         let insured = u64::from(setting.max(75).max(calm * 3 / 2));
         let (sat, count) =
             (insured * dice.random_range(1_500..16_000), *[1, 1, 2, 3, 6, 12, 30].choose(&mut dice).unwrap());
+        let count = if twists.contains(&Twist::Brink) { count.min(3) } else { count };
         let spread = *[0, 80].choose(&mut dice).unwrap();
         let coins = (0..count).map(|_| sat / count * dice.random_range(100 - spread..=100 + spread) / 100);
         let mut world = world_at(calm, &Vec::from_iter(coins));
@@ -200,6 +218,8 @@ impl Siege {
         // From the third block, to when the first HTLC has so many left.
         let has_outage = self.dice.random_bool(0.3) || self.twists.contains(&Twist::Outage);
         let outage = has_outage.then(|| 2..CALM_BLOCKS - self.dice.random_range(2..6));
+        let brink = if self.twists.contains(&Twist::Sudden) { 0 } else { 2 }..CALM_BLOCKS - 2;
+        let outage = if self.twists.contains(&Twist::Brink) { Some(brink) } else { outage };
         if std::env::var_os("TRACE").is_some() {
             println!("{top} sat/vB from blocks {rises:?}, outage {outage:?}, {:?}", self.admitted);
         }
@@ -289,8 +309,17 @@ fn the_splits_for_ordered_closes_leave_the_insurance_too() {
 
 #[test]
 fn two_blocks_are_enough_for_a_wallet_whose_sum_is_in_few_coins() {
-    let lost: usize = [410_275, 410_457].map(|seed| Siege::draw(seed).play().1.len()).iter().sum();
-    open_bug::expect_failure!("large-coin-serves-one-last-claim", lost, right: 0, today: 1..);
+    for seed in [410_275, 410_457] {
+        let (worthwhile, lost) = Siege::draw(seed).play();
+        assert!(worthwhile >= 10 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
+    assert_eq!(Siege::at_the_brink(500_227).play().1, [0; 0]);
+}
+
+#[test]
+fn an_outage_right_after_admission_finds_the_wallet_split_already() {
+    let (worthwhile, lost) = Siege::sudden(600_007).play();
+    assert!(worthwhile >= 5 && lost.is_empty(), "{lost:?} of {worthwhile}");
 }
 
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
@@ -312,8 +341,24 @@ fn promised_closes_leave_a_small_wallet_what_its_htlcs_are_insured_with() {
 #[test]
 #[ignore = "a search that takes minutes"]
 fn the_same_over_many_insured_sieges() {
+    search(Siege::draw);
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_sieges_at_the_brink() {
+    search(Siege::at_the_brink);
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_sudden_sieges() {
+    search(Siege::sudden);
+}
+
+fn search(draw: fn(u64) -> Siege) {
     let is_lost = |seed: &u64| {
-        let siege = Siege::draw(*seed);
+        let siege = draw(*seed);
         let drawn = format!("insured at {}, {} slots, {:?}", siege.insured, siege.slots, siege.twists);
         let (worthwhile, lost) = siege.play();
         println!("seed {seed} lost {lost:?} of {worthwhile}, {drawn}");

@@ -43,7 +43,7 @@ fn a_cheat_that_is_looked_up_together_with_ones_that_time_out_is_punished() {
 
 #[test]
 fn look_ups_shrink_to_what_the_node_can_answer() {
-    let mut world = World::new();
+    let mut world = World::with_wallet(&[250_000; 100]);
     world.open_many(100);
     let id = revoked(&mut world, 0);
     world.machines.iter_mut().for_each(|machine| machine.node.largest_look_up = Some(5));
@@ -53,7 +53,7 @@ fn look_ups_shrink_to_what_the_node_can_answer() {
     world.wait(1000);
     world.mine(2);
     assert!(world.is_punished(&cheat));
-    assert_eq!((world.status(0).fee_coins, world.has_alarm("")), (60, false));
+    assert_eq!((world.status(0).fee_coins, world.has_alarm("")), (100, false));
 }
 
 #[test]

@@ -95,21 +95,23 @@ fn priced_out_closes_catch_a_cheap_block_with_a_small_wallets_last_coins() {
     let scenes = [(&[700_000][..], 1, 90_000), (&[700_000], 8, 55_000), (&[300_000; 3], 1, 90_000)];
     let lost = scenes.map(|(coins, count, sat)| {
         let mut world = world_at(150, coins);
-        let (ids, expiry) = (world.open_many(coins.len() + 1), world.height() + 20);
-        for (first, id) in (0..).step_by(count).zip(&ids[1..]) {
+        let (ids, expiry) = (world.open_many(coins.len()), world.height() + 20);
+        for (first, id) in (0..).step_by(count).zip(&ids) {
             let htlcs = Vec::from_iter((first..first + count).map(|n| htlc(Received, n, sat, expiry)));
             world.update_with(*id, 0, 0, holding(1_000, &htlcs));
             world.save_facts(*id, (first..first + count).map(|n| Fact::Preimage(preimage(n))).collect());
         }
+        world.mine_slowly_to(expiry - 19);
+        world.open();
         world.mine_slowly_to(expiry - 9);
         world.wait(5_000);
         // Too briefly for any estimate.
         world.set_fees(15, 1);
         world.chain.mine();
         world.set_fees(150, 1);
-        let is_caught = ids[1..].iter().all(|id| world.is_closed(*id));
+        let is_caught = ids.iter().all(|id| world.is_closed(*id));
         world.mine_slowly_to(expiry);
-        (is_caught, ids[1..].iter().map(|id| count - won(&mut world, *id, sat, expiry)).sum::<usize>())
+        (is_caught, ids.iter().map(|id| count - won(&mut world, *id, sat, expiry)).sum::<usize>())
     });
     assert_eq!(lost, [(true, 0); 3]);
 }
@@ -154,11 +156,14 @@ fn many_small_htlcs_leave_the_only_coin_enough_for_three_dearer_ones() {
 /// Fees have fallen, though not so far that a bulky close is worth its fee.
 fn after_a_fall(spike: u32, sat_vb: u32) -> World {
     let mut world = world_at(spike, &[700_000]);
-    let ([id, _], expiry) = ([world.open(), world.open()], world.height() + 20);
+    let (id, expiry) = (world.open(), world.height() + 20);
     let padding = (1..=200).map(|n| htlc(Received, 9_000 + n, 1_000, expiry + 900));
     let htlcs = Vec::from_iter(padding.chain([htlc(Received, 9_000, 8_000 * u64::from(sat_vb), expiry)]));
     world.update_with(id, 0, 0, holding(1_000, &htlcs));
     world.save_facts(id, vec![Fact::Preimage(preimage(9_000))]);
+    // Any sooner, a second channel would have the coin split.
+    world.mine_slowly_to(expiry - 19);
+    world.open();
     world.mine_slowly_to(expiry - 17);
     world.set_fees(sat_vb, 1);
     world.mine_slowly_to(expiry - 13);

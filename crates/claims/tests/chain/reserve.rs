@@ -51,7 +51,7 @@ fn the_closes_that_status_counts_at_a_rate_are_paid_for_at_that_rate() {
 
 #[test]
 fn status_counts_no_close_for_coins_that_cost_more_than_they_bring() {
-    assert_eq!(mass_close(&[vec![5_000; 200], vec![250_000; 20]].concat(), 100, 1), (20, 20));
+    assert_eq!(mass_close(&[vec![5_000; 200], vec![110_000; 20]].concat(), 100, 1), (20, 20));
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn claimable(cheat: &Transaction) -> usize {
 
 #[test]
 fn only_the_first_in_turn_signs_and_only_once_for_each_input() {
-    let mut world = World::new();
+    let mut world = World::with_wallet(&[250_000; 100]);
     let (cheated, ordered) =
         (Vec::from_iter((0..20).map(|htlcs| revoked(&mut world, htlcs))), world.open_many(20));
     world.set_fees(10, 1);
