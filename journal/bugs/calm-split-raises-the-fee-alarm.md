@@ -1,7 +1,7 @@
 # A rise in fees during a split ahead of need raised the alarm for claims that are not worth their fee
 
 - State: fixed
-- Harm: false alarm
+- Harm: minor
 - Found by: a tester of the fixes
 - Test: `a_replica_whose_own_share_is_spent_asks_for_no_coins_while_others_have_some` in `crates/claims/tests/chain/alarms.rs`
 

@@ -218,7 +218,8 @@ impl Engine {
             let held_sat = self.wallet.can_pay(self.forecast.going_rate()).to_sat();
             let mean_sat = sums.insured_sat.min(held_sat) * 100 / Prices::TO_WIN_PERCENT / wanted;
             let claim_sat = rates.insured.claim_sat(u64::MAX, true);
-            let least_sat = if ahead == 0 { claim_sat } else { claim_sat.midpoint(rates.insured.close_sat(1)) };
+            let least_sat =
+                if ahead == 0 { claim_sat } else { claim_sat.midpoint(rates.insured.close_sat(1)) };
             (wanted, Amount::from_sat(mean_sat.max(least_sat).max(2 * rates.going.close_sat(0))))
         })
     }

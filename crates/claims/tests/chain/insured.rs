@@ -322,6 +322,12 @@ fn an_outage_right_after_admission_finds_the_wallet_split_already() {
     assert!(worthwhile >= 5 && lost.is_empty(), "{lost:?} of {worthwhile}");
 }
 
+#[test]
+fn an_outage_before_the_first_split_loses_no_admitted_htlc() {
+    let lost = Siege::draw_with(600_007, 8, &[Twist::Padding, Twist::Brink, Twist::Sudden]).play().1.len();
+    open_bug::expect_failure!("admission-precedes-the-first-split", lost, right: 0, today: 1..);
+}
+
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
     let played = seeds.map(|seed| Siege::draw_with(seed, slots, &[twist]).play());
     assert!(played.iter().any(|(worthwhile, _)| *worthwhile > 0));
