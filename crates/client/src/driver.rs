@@ -16,7 +16,7 @@ use writer::{StageWaits, Succession, Ticket};
 use crate::{
     inbox::{Command, Inbox},
     pending::Outcome,
-    streams::Streams,
+    streams::{Carrier, Streams},
 };
 
 pub(crate) struct Driver {
@@ -84,8 +84,11 @@ impl Driver {
 
     pub fn set_link(&self, replica: u8, stream: usize, link: Option<Link>) {
         let (mut state, now) = self.lock();
-        if state.streams[usize::from(replica)].set(stream, link, now) {
-            state.machine.connected(now, replica);
+        match state.streams[usize::from(replica)].set(stream, link, now) {
+            Carrier::Same => {}
+            Carrier::New => state.machine.connected(now, replica),
+            Carrier::Spare => state.machine.changed_stream(now, replica),
+            Carrier::None => state.machine.disconnected(now, replica),
         }
         drop(state);
         self.inbox.wake();

@@ -17,6 +17,16 @@ const QUICK_PROBES: u32 = 8;
 /// Keeps the spare streams from being closed as silent.
 const KEEP_ALIVE: Duration = Duration::from_millis(250);
 
+/// What has become of the connection that carries the requests.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Carrier {
+    Same,
+    New,
+    /// It has closed, and one that stood by takes its place.
+    Spare,
+    None,
+}
+
 pub(crate) struct Streams<L> {
     links: [Option<L>; STREAMS],
     active: usize,
@@ -41,12 +51,15 @@ impl<L> Streams<L> {
         self.links[self.active].as_ref()
     }
 
-    /// Returns whether another connection now carries the requests.
-    pub fn set(&mut self, stream: usize, link: Option<L>, now: Time) -> bool {
-        let is_undisturbed = stream != self.active && self.active().is_some();
+    pub fn set(&mut self, stream: usize, link: Option<L>, now: Time) -> Carrier {
+        let (is_undisturbed, is_new) = (stream != self.active && self.active().is_some(), link.is_some());
         self.links[stream] = link;
-        let next = self.links.iter().position(Option::is_some).filter(|_| !is_undisturbed);
-        next.map(|stream| self.activate(stream, now)).is_some()
+        if is_undisturbed {
+            return Carrier::Same;
+        }
+        let Some(next) = self.links.iter().position(Option::is_some) else { return Carrier::None };
+        self.activate(next, now);
+        if is_new { Carrier::New } else { Carrier::Spare }
     }
 
     /// `probe` is the newest that these answers include. Returns whether the stream has taken over.
@@ -94,7 +107,7 @@ mod tests {
     fn connected() -> Streams<usize> {
         let mut streams = Streams::default();
         let took_over = [0, 1, 2].map(|stream| streams.set(stream, Some(stream), Time::ZERO));
-        assert_eq!(took_over, [true, false, false]);
+        assert_eq!(took_over, [Carrier::New, Carrier::Same, Carrier::Same]);
         streams
     }
 
@@ -126,7 +139,10 @@ mod tests {
     #[test]
     fn a_spare_takes_over_from_a_stream_that_closes() {
         let mut streams = connected();
-        assert_eq!([1, 0, 2].map(|stream| streams.set(stream, None, Time::ZERO)), [false, true, false]);
-        assert!(streams.set(1, Some(1), Time::ZERO));
+        assert_eq!(
+            [1, 0, 2].map(|stream| streams.set(stream, None, Time::ZERO)),
+            [Carrier::Same, Carrier::Spare, Carrier::None]
+        );
+        assert_eq!(streams.set(1, Some(1), Time::ZERO), Carrier::New);
     }
 }

@@ -449,6 +449,7 @@ impl Core {
             node: Some(node),
             writer: Some(self.writer_to_tell(node)),
             vector,
+            queue_us: 0,
         };
         Action::Send(Address::Replica(replica), Message { id, head, body: Body::Request(request) })
     }

@@ -44,8 +44,13 @@ pub(crate) struct ReplyTo {
 
 impl ReplyTo {
     pub fn with(self, answer: Answer) -> (Address, Message) {
-        let head =
-            Head { birth: self.birth, node: Some(self.node), writer: Some(self.writer), vector: self.vector };
+        let head = Head {
+            birth: self.birth,
+            node: Some(self.node),
+            writer: Some(self.writer),
+            vector: self.vector,
+            queue_us: 0,
+        };
         (self.to, Message { id: self.id, head, body: Body::Answer(answer) })
     }
 }
@@ -271,13 +276,15 @@ impl Job {
             && matches!(self.work, Work::Check { .. } | Work::Sign(_) | Work::Vouch(_) | Work::Keys { .. })
     }
 
-    /// Drops the job, and gives the answer that sends its asker elsewhere at once.
-    pub fn shed(self) -> (Address, Message) {
-        self.reply.with(match self.work {
+    /// Drops the job, and gives the answers that send its askers elsewhere at once.
+    pub fn shed(self) -> Vec<(Address, Message)> {
+        let refuse = |reply: ReplyTo| reply.with(Answer::Refused(Refusal::Overloaded));
+        match self.work {
             // The channel is frozen by now, and a refusal would say that nothing changed.
-            Work::SignClosing { .. } => Answer::Behind,
-            _ => Answer::Refused(Refusal::Overloaded),
-        })
+            Work::SignClosing { .. } => vec![self.reply.with(Answer::Behind)],
+            Work::CheckFacts(offered) => offered.iter().map(|set| refuse(set.reply)).collect(),
+            _ => vec![refuse(self.reply)],
+        }
     }
 
     /// The answer is sent at once, and the outcome goes to [`Replica::finished`](crate::Replica::finished).

@@ -8,6 +8,8 @@ pub const PING_EVERY: Duration = Duration::from_millis(50);
 /// A replica that has missed two pings is not waited for.
 pub const QUIET: Duration = Duration::from_millis(120);
 const SILENT_AFTER: Duration = Duration::from_millis(500);
+/// No longer queue is believed, so that a replica which stops in overload is soon missed too.
+const LONGEST_QUEUE: Duration = Duration::from_secs(1);
 
 pub struct Liveness {
     /// Only answers count: hearing a replica's requests does not show that it hears ours.
@@ -15,6 +17,10 @@ pub struct Liveness {
     serving: [bool; REPLICAS],
     /// Until then, each is taken to be in the middle of a long answer.
     sending_until: [Time; REPLICAS],
+    /// How long each last said that work waits there. So much of a silence is no sign of anything.
+    queues: [Duration; REPLICAS],
+    /// Those whose connection has closed since they were last heard.
+    closed: ReplicaSet,
     pinged: Option<Time>,
 }
 
@@ -25,6 +31,8 @@ impl Liveness {
             answered: [now; REPLICAS],
             serving: [true; REPLICAS],
             sending_until: Default::default(),
+            queues: Default::default(),
+            closed: ReplicaSet::default(),
             pinged: None,
         }
     }
@@ -45,6 +53,28 @@ impl Liveness {
 
     pub fn heard(&mut self, replica: u8, now: Time) {
         self.answered[usize::from(replica)] = now;
+        self.closed.remove(replica);
+    }
+
+    /// It is not waited for from now on. It stays live for the usual time, since it may be dialled again at once.
+    pub fn lost(&mut self, replica: u8) {
+        self.closed.insert(replica);
+        self.set_queue(replica, Duration::ZERO);
+    }
+
+    pub fn set_queue(&mut self, replica: u8, queue: Duration) {
+        self.queues[usize::from(replica)] = queue.min(LONGEST_QUEUE);
+    }
+
+    pub fn queue(&self, replica: u8) -> Duration {
+        self.queues[usize::from(replica)]
+    }
+
+    /// A majority's are no longer.
+    pub fn usual_queue(&self) -> Duration {
+        let mut queues = self.queues;
+        queues.sort_unstable();
+        queues[MAJORITY - 1]
     }
 
     /// On a thin line a long answer takes seconds, and the pongs wait behind it.
@@ -70,13 +100,13 @@ impl Liveness {
         self.pinged.map_or(Time::ZERO, |pinged| pinged + PING_EVERY)
     }
 
-    /// Those that have been silent for this much longer than a majority has.
+    /// Those that are lost, or have been silent for this much longer than a majority has and their queues explain.
     pub fn lagging(&self, by: Duration) -> ReplicaSet {
         let mut answered = self.answered;
         answered.sort_unstable();
-        replicas()
-            .filter(|one| answered[REPLICAS - MAJORITY] > self.answered[usize::from(*one)] + by)
-            .collect()
+        let lags =
+            |one| answered[REPLICAS - MAJORITY] > self.answered[usize::from(one)] + self.queue(one) + by;
+        replicas().filter(|one| self.closed.contains(*one) || lags(*one)).collect()
     }
 
     /// Whether it has missed two pings that a majority answered.
@@ -85,11 +115,11 @@ impl Liveness {
     }
 
     pub fn is_quiet(&self, replica: u8, now: Time) -> bool {
-        self.silence(replica, now) > QUIET
+        self.closed.contains(replica) || self.silence(replica, now) > QUIET + self.queue(replica)
     }
 
     pub fn is_live(&self, replica: u8, now: Time) -> bool {
-        self.silence(replica, now) < SILENT_AFTER
+        self.silence(replica, now) < SILENT_AFTER + self.queue(replica)
     }
 
     /// Live, and trusted for at least some channels.

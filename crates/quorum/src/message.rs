@@ -56,6 +56,9 @@ pub struct Head {
     pub writer: Option<Epoch>,
     /// A replica ignores a client's.
     pub vector: Vector,
+    /// To a client: the microseconds that a new duty would wait at this replica, to be read and then for a worker.
+    /// The shell fills it in as the answer leaves.
+    pub queue_us: u32,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -19,7 +19,8 @@ impl EventLoop {
         name: &str,
         main: impl FnOnce(oneshot::Receiver<()>) -> F + Send + 'static,
     ) -> io::Result<Self> {
-        let owned = runtime::Builder::new_current_thread().enable_all().build()?;
+        // By default a new connection, which another thread hands over, would get one turn in 31.
+        let owned = runtime::Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
         let (runtime, (stop, stopped)) = (owned.handle().clone(), oneshot::channel());
         let thread =
             thread::Builder::new().name(name.to_owned()).spawn(move || owned.block_on(main(stopped)))?;

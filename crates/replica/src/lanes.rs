@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     thread::{self, Thread},
     time::{Duration, Instant},
 };
@@ -9,7 +10,7 @@ use std::{
 use channel::NodeId;
 use consensus::{Action, Job};
 use parking_lot::{Mutex, MutexGuard};
-use quorum::{Address, Cadence, Message};
+use quorum::{Address, Cadence};
 use wire::Purpose;
 
 use crate::fair_queue::FairQueue;
@@ -29,8 +30,10 @@ const MAX_HELD_ANSWERS: usize = 8;
 /// A wake-up costs the waker a fifth of what an update does. So the thread that reads wakes this many workers at most,
 /// and those wake more.
 const MAX_WAKING: usize = 2;
-/// By now the asker has asked again or asked elsewhere, so a replica that wakes from a pause skips its backlog.
+/// A job that has waited this long is refused, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
+/// A job that took longer met a pause of the process, which says nothing of the next ones.
+const LONGEST_RUN: Duration = Duration::from_millis(50);
 
 /// Heavy jobs have their own threads, so that no ordinary update ever waits behind one.
 pub(crate) struct Lanes {
@@ -59,15 +62,15 @@ impl Lanes {
         }
     }
 
-    /// With no room, returns the refusal that sends a client elsewhere. Replicas ask again.
-    pub fn push(&self, job: Job) -> Option<(Address, Message)> {
+    /// With no room, returns the refusals of the job that it drops.
+    pub fn push(&self, job: Job) -> Vec<Action> {
         let lane = match job.asker() {
             Address::Client(number) if number & OBSERVER != 0 => &self.observers,
             _ if !job.is_heavy() => &self.light,
             _ if job.is_plain_copying() => &self.copies,
             _ => &self.heavy,
         };
-        lane.push(job).filter(|job| matches!(job.asker(), Address::Client(_))).map(Job::shed)
+        lane.push(job).map(refusals).unwrap_or_default()
     }
 
     /// Drops the work of a client that has gone, which its successor would have to wait behind. Returns the
@@ -78,10 +81,17 @@ impl Lanes {
             if let Some(queues) = lane.queues.lock().as_mut() {
                 queues.of_nodes.retain(node, |(_, job)| !job.only_serves(client));
                 answers.append(&mut queues.answers);
+                lane.note_length(queues);
             }
         }
         answers
     }
+}
+
+/// They send a client elsewhere. Replicas ask again.
+fn refusals(job: Job) -> Vec<Action> {
+    let to_clients = job.shed().into_iter().filter(|(to, _)| matches!(to, Address::Client(_)));
+    to_clients.map(|(to, refusal)| Action::Send(to, refusal)).collect()
 }
 
 pub(crate) struct Lane {
@@ -93,6 +103,8 @@ pub(crate) struct Lane {
     /// Peers' jobs and nodes' alternate. No freeze waits there, and two rebuilds would keep the nodes out.
     takes_turns: bool,
     started: Instant,
+    /// See [`Lane::wait`].
+    wait_us: AtomicU32,
 }
 
 /// Freezes, looks and catching up go first, so that a flood of updates cannot delay a close or a penalty.
@@ -109,6 +121,9 @@ struct Queues {
     /// The request of each job that is running.
     running: Vec<(Address, u64)>,
     arrivals: Cadence,
+    /// A moving average of the time from one job to the next while all workers are busy. It is by the wall clock, so a
+    /// replica that shares its cores counts only on what it gets of them.
+    job_gap: Duration,
     /// They wait for those of the other jobs, to share a packet.
     answers: Vec<Action>,
 }
@@ -131,7 +146,19 @@ impl Lane {
             max_held,
             takes_turns: false,
             started: Instant::now(),
+            wait_us: AtomicU32::new(0),
         }
+    }
+
+    /// How long the jobs that wait will keep the workers busy.
+    pub fn wait(&self) -> Duration {
+        Duration::from_micros(self.wait_us.load(Relaxed).into())
+    }
+
+    fn note_length(&self, queues: &Queues) {
+        let waiting =
+            (queues.first.len() + queues.of_nodes.len()).saturating_sub(queues.waking + queues.idle.len());
+        self.wait_us.store((queues.job_gap * waiting as u32).as_micros() as u32, Relaxed);
     }
 
     /// If there is no room, gives back this job or one of the node that has the most.
@@ -151,19 +178,23 @@ impl Lane {
         }
         queues.arrivals.beat(now - self.started);
         let idle = queues.next_to_wake();
+        self.note_length(queues);
         drop(guard);
         idle.inspect(Thread::unpark);
         None
     }
 
     /// Waits for a job, which must then be reported to [`Lane::finish`], and says when it came. `None` once closed.
-    pub fn pop(&self) -> Option<(Instant, Job)> {
+    /// `send` gets the refusals of the jobs that have waited too long.
+    pub fn pop(&self, mut send: impl FnMut(Vec<Action>)) -> Option<(Instant, Job)> {
         let mut guard = self.queues.lock();
         loop {
             let queues = guard.as_mut()?;
             queues.is_nodes_turn = self.takes_turns && !queues.is_nodes_turn;
             let in_turn = if queues.is_nodes_turn { queues.of_nodes.pop() } else { None };
-            match in_turn.or_else(|| queues.first.pop_front()).or_else(|| queues.of_nodes.pop()) {
+            let next = in_turn.or_else(|| queues.first.pop_front()).or_else(|| queues.of_nodes.pop());
+            self.note_length(queues);
+            match next {
                 Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
                     queues.running.push(job.request());
                     let helpers = [(); MAX_WAKING].map(|()| queues.next_to_wake());
@@ -171,7 +202,13 @@ impl Lane {
                     helpers.iter().flatten().for_each(Thread::unpark);
                     return Some((queued, job));
                 }
-                Some(_) => queues.is_nodes_turn ^= true,
+                Some((_, stale)) => {
+                    queues.is_nodes_turn ^= true;
+                    // They may have been waiting for this job's.
+                    let mut answers = std::mem::take(&mut queues.answers);
+                    answers.extend(refusals(stale));
+                    MutexGuard::unlocked(&mut guard, || send(answers));
+                }
                 None => {
                     let me = thread::current();
                     queues.idle.push(me.clone());
@@ -187,12 +224,15 @@ impl Lane {
 
     /// Returns the answers to send now. An ordinary update's two go together, since neither is of use alone. Others
     /// wait only in a rush, and while more than their own number are on the way, so the last job sends them all.
-    pub fn finish(&self, request: (Address, u64), answer: Option<Action>) -> Vec<Action> {
+    ///
+    /// `gap` is the time that the job took, over the number of workers.
+    pub fn finish(&self, request: (Address, u64), gap: Duration, answer: Option<Action>) -> Vec<Action> {
         let mut guard = self.queues.lock();
         let Some(queues) = guard.as_mut() else { return Vec::new() };
         let place = queues.running.iter().position(|running| *running == request);
         queues.running.swap_remove(place.expect("the job was running"));
         queues.answers.extend(answer);
+        queues.job_gap = (queues.job_gap * 31 + gap.min(LONGEST_RUN)) / 32;
         let next = queues.of_nodes.peek().map(|(_, job)| job.request());
         let has_twin = queues.running.contains(&request) || next == Some(request);
         if has_twin && queues.answers.len() < self.max_held {
@@ -219,7 +259,7 @@ mod tests {
     use bitcoin::{ScriptBuf, WPubkeyHash, hashes::Hash};
     use channel::ChannelName;
     use consensus::Replica;
-    use quorum::{Body, Channel, Condition, Have, Image, Refusal, Request, Summary, Time};
+    use quorum::{Body, Channel, Condition, Have, Image, Message, Refusal, Request, Summary, Time};
     use signer::{Seed, Signer};
 
     use super::*;
@@ -282,7 +322,7 @@ mod tests {
         for asker in [Address::Replica(1), Address::Replica(2), Address::Client(1)] {
             lanes.push(job(asker, Request::FetchValues(Vec::new())));
         }
-        assert!((0..2).any(|_| lanes.copies.pop().unwrap().1.asker() == Address::Client(1)));
+        assert!((0..2).any(|_| lanes.copies.pop(drop).unwrap().1.asker() == Address::Client(1)));
     }
 
     #[test]
@@ -293,7 +333,7 @@ mod tests {
         lanes.light.queues.lock().as_mut().unwrap().answers.push(held);
         assert_eq!(lanes.forget(NodeId::FIRST, Address::Client(1)).len(), 1);
         assert_eq!(waiting(&lanes.light), (0, 1));
-        assert!(lanes.light.pop().unwrap().1.only_serves(Address::Client(2)));
+        assert!(lanes.light.pop(drop).unwrap().1.only_serves(Address::Client(2)));
     }
 
     #[test]
@@ -302,11 +342,11 @@ mod tests {
             Have { summary: Summary::of(&Channel::empty(ChannelName::of_first_node(0))), history_from: None };
         let (lanes, read) = (Lanes::new(), Request::Look { have, trusted_only: false });
         let observer = new_client(Purpose::Observer);
-        let refused = (0..=MAX_OBSERVER_JOBS).filter_map(|_| lanes.push(job(observer, read.clone())));
+        let refused = (0..=MAX_OBSERVER_JOBS).flat_map(|_| lanes.push(job(observer, read.clone())));
         assert_eq!(refused.count(), 1);
         lanes.push(job(new_client(Purpose::Writer), read.clone()));
         lanes.push(job(Address::Replica(1), read));
-        assert_eq!(lanes.light.pop().unwrap().1.asker(), Address::Replica(1));
+        assert_eq!(lanes.light.pop(drop).unwrap().1.asker(), Address::Replica(1));
     }
 
     #[test]
@@ -317,7 +357,34 @@ mod tests {
         };
         (0..50).for_each(|_| assert_eq!(push(1), None));
         assert_eq!(push(2), Some(NodeId(1)));
-        assert!((0..3).any(|_| lane.pop().unwrap().1.node() == NodeId(2)));
+        assert!((0..3).any(|_| lane.pop(drop).unwrap().1.node() == NodeId(2)));
+    }
+
+    #[test]
+    fn a_job_that_has_waited_too_long_is_refused() {
+        let (lane, mut sent) = (Lane::new(50, 0), Vec::new());
+        let stale = (Instant::now() - STALE_AFTER, job(Address::Client(1), light()));
+        lane.queues.lock().as_mut().unwrap().of_nodes.push(NodeId::FIRST, false, 1, stale);
+        lane.push(job(Address::Client(2), light()));
+        assert_eq!(lane.pop(|answers| sent.extend(answers)).unwrap().1.asker(), Address::Client(2));
+        let [Action::Send(Address::Client(1), Message { body, .. })] = &sent[..] else { panic!("no answer") };
+        assert!(matches!(body, Body::Answer(quorum::Answer::Refused(Refusal::Overloaded))));
+    }
+
+    #[test]
+    fn the_wait_follows_the_jobs_that_are_left_and_the_workers_pace() {
+        let lane = Lane::new(500, 0);
+        (0..300).for_each(|_| drop(lane.push(job(Address::Client(1), light()))));
+        let waits = [200, 50, 50].map(|jobs| {
+            for _ in 0..jobs {
+                lane.queues.lock().as_mut().unwrap().running.push((Address::Client(1), 1));
+                lane.finish((Address::Client(1), 1), Duration::from_millis(1), None);
+                lane.queues.lock().as_mut().unwrap().of_nodes.pop();
+            }
+            lane.note_length(lane.queues.lock().as_ref().unwrap());
+            lane.wait().as_millis()
+        });
+        assert_eq!(waits, [99, 49, 0]);
     }
 
     /// How many answers leave as each of these running jobs ends.
@@ -329,7 +396,9 @@ mod tests {
         queues.running = (0..jobs as u64).map(|id| (Address::Client(0), id)).collect();
         drop(guard);
         let answer = || Some(Action::Send(Address::Client(0), Message::refusal(0, Refusal::Overloaded)));
-        (0..jobs as u64).map(|id| lane.finish((Address::Client(0), id), answer()).len()).collect()
+        (0..jobs as u64)
+            .map(|id| lane.finish((Address::Client(0), id), Duration::ZERO, answer()).len())
+            .collect()
     }
 
     #[test]
@@ -337,10 +406,10 @@ mod tests {
         let lanes = Lanes::new();
         [1, 1, 2].into_iter().for_each(|client| drop(lanes.push(job(Address::Client(client), light()))));
         let sent = [(); 3].map(|()| {
-            let (_, job) = lanes.light.pop().unwrap();
+            let (_, job) = lanes.light.pop(drop).unwrap();
             let request = job.request();
-            let (to, answer) = job.shed();
-            lanes.light.finish(request, Some(Action::Send(to, answer))).len()
+            let (to, answer) = job.shed().remove(0);
+            lanes.light.finish(request, Duration::ZERO, Some(Action::Send(to, answer))).len()
         });
         assert_eq!(sent, [0, 2, 1]);
     }

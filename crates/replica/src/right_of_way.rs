@@ -15,6 +15,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::workers::lower_priority;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// An idle thread wakes up to this much late.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// Far more than a round takes on a machine that keeps up, and a small part of what a close may take.
 const LONG_ROUND: Duration = Duration::from_millis(100);
 /// So that giving way does not end just because it has worked.
@@ -31,6 +33,7 @@ pub(crate) struct RightOfWay {
 
 struct Pace {
     next_look: Instant,
+    last_round: Duration,
     behind_until: Instant,
     is_crowded: bool,
     closes_wait_until: Instant,
@@ -38,7 +41,13 @@ struct Pace {
 
 impl Pace {
     fn new(now: Instant) -> Self {
-        Self { next_look: now + HOLD, behind_until: now, is_crowded: false, closes_wait_until: now }
+        Self {
+            next_look: now + HOLD,
+            last_round: Duration::ZERO,
+            behind_until: now,
+            is_crowded: false,
+            closes_wait_until: now,
+        }
     }
 
     fn is_behind(&self, now: Instant) -> bool {
@@ -53,11 +62,14 @@ impl Pace {
         }
     }
 
-    fn look(&mut self, now: Instant, connections: usize) {
+    /// Returns how long a socket waits for its turn. One long round may only have met a pause.
+    fn look(&mut self, now: Instant, connections: usize) -> Duration {
         self.is_crowded = connections >= CROWD;
-        if now > std::mem::replace(&mut self.next_look, now + LOOK_EVERY) + LONG_ROUND {
+        let round = now.saturating_duration_since(std::mem::replace(&mut self.next_look, now + LOOK_EVERY));
+        if round > LONG_ROUND {
             self.behind_until = now + HOLD;
         }
+        round.min(std::mem::replace(&mut self.last_round, round)).saturating_sub(TIMER_SLACK)
     }
 }
 
@@ -73,11 +85,12 @@ impl RightOfWay {
         self.pace.lock().closes_waited(began, Instant::now());
     }
 
-    /// To be run on the thread that reads the nodes, where it waits for its turn like any socket.
-    pub async fn watch(&self) -> ! {
+    /// To be run on the thread that reads the nodes, where it waits for its turn like any socket. It reports
+    /// that wait.
+    pub async fn watch(&self, report: impl Fn(Duration)) -> ! {
         loop {
             let connections = tokio::runtime::Handle::current().metrics().num_alive_tasks();
-            self.pace.lock().look(Instant::now(), connections);
+            report(self.pace.lock().look(Instant::now(), connections));
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
@@ -100,10 +113,19 @@ mod tests {
             (Pace { next_look: began, ..Pace::new(began) }, |ms| began + Duration::from_millis(ms));
         pace.look(at(90), CROWD);
         assert_eq!([200, 300].map(|ms| pace.is_behind(at(ms))), [false, true]);
-        (400..1_500).step_by(50).for_each(|ms| pace.look(at(ms), CROWD));
+        (400..1_500).step_by(50).for_each(|ms| _ = pace.look(at(ms), CROWD));
         assert_eq!([1_350, 1_450].map(|ms| pace.is_behind(at(ms))), [true, false]);
         pace.look(at(2_000), CROWD - 1);
         assert!(!pace.is_behind(at(2_500)));
+    }
+
+    #[test]
+    fn the_second_long_round_in_a_row_is_reported() {
+        let began = Instant::now();
+        let mut pace = Pace { next_look: began, ..Pace::new(began) };
+        let waits =
+            [1, 3_000, 3_051, 3_200, 3_352, 3_403].map(|ms| pace.look(began + Duration::from_millis(ms), 1));
+        assert_eq!(waits.map(|wait| wait.as_millis()), [0, 0, 0, 0, 97, 0]);
     }
 
     #[test]

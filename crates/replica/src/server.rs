@@ -184,9 +184,11 @@ impl Server {
         let directory = wire::Directory::of_replica(&config.data, roster, replica.clone());
         let ((oust, ousted), served) = (oneshot::channel(), replica.clone());
         // Among a thousand writers, each of a freeze's round trips would wait for a turn of every one.
-        let right_of_way = workers.right_of_way.clone();
+        let (right_of_way, read) = (workers.right_of_way.clone(), replica.clone());
         let io = EventLoop::start("io", async move |stopped| {
-            tokio::spawn(async move { right_of_way.watch().await });
+            tokio::spawn(
+                async move { right_of_way.watch(|wait| read.dispatcher().set_reading_wait(wait)).await },
+            );
             _ = stopped.await
         })?;
         let writers = io.runtime.clone();

@@ -48,7 +48,7 @@ impl Workers {
             ("heavy-worker", count, |lanes| &lanes.heavy),
             ("observer-worker", 1, |lanes| &lanes.observers),
         ];
-        for (name, _, lane_of) in crews.into_iter().flat_map(|crew| iter::repeat_n(crew, crew.1)) {
+        for (name, threads, lane_of) in crews.into_iter().flat_map(|crew| iter::repeat_n(crew, crew.1)) {
             let (lanes, replica, courier) = (workers.lanes.clone(), replica.clone(), courier.clone());
             let right_of_way = workers.right_of_way.clone();
             let work = move || {
@@ -58,7 +58,7 @@ impl Workers {
                 if has_low_priority {
                     lower_priority();
                 }
-                while let Some((queued, job)) = lane.pop() {
+                while let Some((queued, job)) = lane.pop(|refusals| replica.dispatcher().perform(refusals)) {
                     let (began, request) = (Instant::now(), job.request());
                     let finished = if is_light && job.is_for_update() {
                         right_of_way.give(|| replica.run(job))
@@ -71,7 +71,11 @@ impl Workers {
                     } else {
                         replica.hand_in(finished)
                     };
-                    replica.dispatcher().perform(lane.finish(request, answer));
+                    replica.dispatcher().perform(lane.finish(
+                        request,
+                        began.elapsed() / threads as u32,
+                        answer,
+                    ));
                     if is_light {
                         replica.timings().job_wait.observe((began - queued).as_secs_f64());
                         replica.timings().job_run.observe(began.elapsed().as_secs_f64());

@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::{
     Credentials, Deframer, Identity, Link, MAX_FRAME_BYTES, MAX_OBSERVERS, MAX_REQUEST_BYTES, Member, Pace,
-    Purpose, Rota, turns::Turns,
+    Purpose, Rota, handshake::aside, turns::Turns,
 };
 
 /// Both ends ping several times a second, so this much silence means that packets vanish.
@@ -167,12 +167,14 @@ impl Connection {
     pub async fn run_paced(mut self, pace: Option<&Pace>, on_frames: impl FnMut(&mut Deframer)) -> LinkError {
         let limit = if let Member::Replica(_) = self.peer() { MAX_FRAME_BYTES } else { MAX_REQUEST_BYTES };
         let heard = Mutex::new(Instant::now());
+        // A task that another thread has woken waits behind all such tasks, and this one's socket would wait with it.
+        let distrust = aside(distrust(self.credentials.clone(), self.certificate.clone(), self.peer.expires));
         tokio::select! {
             biased;
             Err(error) = read(&mut self.socket, &self.link, limit, &heard, pace, self.turns.as_deref(), on_frames) => error,
             error = self.link.write_what_senders_leave() => error.into(),
             () = silence(&heard) => LinkError::Silent,
-            error = distrust(&self.credentials, &self.certificate, self.peer.expires) => error.into(),
+            Err(error) = distrust => error,
         }
     }
 }
@@ -263,10 +265,10 @@ async fn silence(heard: &Mutex<Instant>) {
 }
 
 async fn distrust(
-    credentials: &Credentials,
-    certificate: &CertificateDer<'static>,
+    credentials: Credentials,
+    certificate: CertificateDer<'static>,
     expires: SystemTime,
-) -> rustls::Error {
+) -> Result<std::convert::Infallible, LinkError> {
     let mut verified: Option<(Vec<u8>, Instant)> = None;
     loop {
         sleep(REVERIFY_EVERY).await;
@@ -277,7 +279,7 @@ async fn distrust(
         }
         verified = Some((trusted, Instant::now()));
         if let Some(refusal) = credentials.objection_to(certificate.clone()).await {
-            return refusal;
+            return Err(refusal.into());
         }
     }
 }

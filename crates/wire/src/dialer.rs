@@ -25,7 +25,7 @@ const REDIAL_AFTER: Duration = Duration::from_millis(15);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_millis(500);
 /// A successor's dials are how it asks for votes, and how it learns the result.
 const REDIAL_WHILE_UNACCEPTED: Duration = Duration::from_millis(200);
-/// About what a replica needs for the handshakes of a thousand nodes. Any sooner, they push each other out of its lobby.
+/// About what a replica needs for the handshakes of a thousand nodes. Any sooner, they would only queue.
 const LONGEST_PATIENT_REDIAL: Duration = Duration::from_secs(1);
 /// Any replica that is reached tells of a move sooner.
 const SEARCH_EVERY: Duration = Duration::from_secs(2);

@@ -22,8 +22,8 @@ use crate::{
     revocations::Far, seats::Seats,
 };
 
-/// Callers that have not yet shown a certificate.
-const MAX_HANDSHAKES: usize = 256;
+/// Callers that have not yet shown a certificate. All nodes may dial at once, and must not push each other out.
+const MAX_HANDSHAKES: usize = crate::MAX_NODES + 24;
 /// A caller's first byte, if it is the node's writer, or a successor that wants to copy. Any other sends 0.
 pub(crate) const TO_WRITE: u8 = 1;
 pub(crate) const TO_COPY: u8 = 3;
@@ -219,7 +219,7 @@ pub async fn accept<F>(
 
 /// A handshake computes for about as long as an update waits, so it has a thread of its own. Its socket stays with the
 /// caller's.
-async fn aside<T: Send + 'static>(
+pub(crate) async fn aside<T: Send + 'static>(
     handshake: impl Future<Output = Result<T, LinkError>> + Send + 'static,
 ) -> Result<T, LinkError> {
     static THREAD: OnceCell<Runtime> = OnceCell::const_new();

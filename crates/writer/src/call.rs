@@ -14,6 +14,8 @@ pub(super) struct Call {
     sealed_at: ReplicaSet,
     /// Those whose last answer was that they cannot take this channel yet.
     not_ready: ReplicaSet,
+    /// Those who have said nothing since they were last asked.
+    awaited: ReplicaSet,
     /// Only a preimage's call has any.
     receivers: Option<Box<Named>>,
     started: Time,
@@ -27,13 +29,14 @@ pub(super) enum Ending {
 
 impl Call {
     pub fn new(link: &Link, request: Request) -> Self {
-        let (refusals, sealed_at, not_ready, receivers) = Default::default();
+        let (refusals, sealed_at, not_ready, awaited, receivers) = Default::default();
         Self {
             request,
             poll: Poll::new(link.vector),
             refusals,
             sealed_at,
             not_ready,
+            awaited,
             receivers,
             started: link.now,
         }
@@ -58,6 +61,7 @@ impl Call {
         self.poll.follow(&link.vector);
         self.refusals.retain(|(by, _)| *by != from);
         self.not_ready.remove(from);
+        self.awaited.remove(from);
         match answer {
             Answer::SharedWith(named) => {
                 self.receivers.get_or_insert_default().hear(from, named);
@@ -126,8 +130,14 @@ impl Call {
 
     /// When someone is next to be asked.
     pub fn next_due(&self, link: &Link) -> Time {
-        let live = replicas().filter(|replica| link.peers.is_live(*replica, link.now));
-        live.filter_map(|replica| self.poll.next_due(replica)).min().unwrap_or(Time::MAX)
+        replicas().filter_map(|replica| self.due_at(link, replica)).min().unwrap_or(Time::MAX)
+    }
+
+    /// A request that may still stand in the replica's queue is not sent again.
+    fn due_at(&self, link: &Link, replica: u8) -> Option<Time> {
+        let due = self.poll.next_due(replica).filter(|_| link.peers.is_live(replica, link.now))?;
+        let is_queued = self.awaited.contains(replica) && self.poll.was_asked(replica);
+        Some(if is_queued { due + link.peers.queue(replica) * 2 } else { due })
     }
 
     pub fn age(&self, link: &Link) -> Duration {
@@ -144,10 +154,16 @@ impl Call {
 
     /// The replicas to send the request to now. A silent one gets nothing, so it wakes to little backlog.
     pub fn take_due(&mut self, link: &Link) -> ReplicaSet {
-        let now = link.now;
-        replicas()
-            .filter(|replica| link.peers.is_live(*replica, now) && self.poll.take_due(*replica, now))
-            .collect()
+        let mut due = ReplicaSet::default();
+        for replica in replicas() {
+            if self.due_at(link, replica).is_some_and(|at| at <= link.now)
+                && self.poll.take_due(replica, link.now)
+            {
+                due.insert(replica);
+                self.awaited.insert(replica);
+            }
+        }
+        due
     }
 
     pub fn ask(&mut self, link: &mut Link, id: u64) {
@@ -165,6 +181,7 @@ impl Call {
 
     pub fn ask_again(&mut self, replica: u8) {
         self.poll.ask_again(replica);
+        self.awaited.remove(replica);
     }
 }
 

@@ -266,7 +266,8 @@ impl Errand {
                 if let Some(late) = self.waiting_for.replace(replica).filter(|_| is_close) {
                     closes.pass_over(late, now);
                 }
-                let mut wait = doubled(FIRST_WAIT, self.unanswered / REPLICAS as u8, GIVE_UP);
+                let mut wait =
+                    doubled(FIRST_WAIT, self.unanswered / REPLICAS as u8, GIVE_UP) + peers.queue(replica);
                 // A replica whose disk hangs still answers pings. Of any three, one is sound.
                 if is_close && usize::from(self.unanswered) < MAJORITY - 1 && !is_last {
                     wait = wait.min(closes.patience());

@@ -25,6 +25,10 @@ const STUCK_PLACES: usize = 1024;
 const MODEST_GAP: Duration = Duration::from_micros(2500);
 const MODEST_BURST: u32 = 32;
 
+/// In company, the cost in flight times the replicas' queue stays under this. It allows 16 updates at 25 ms and one at
+/// 400 ms, so a thousand writers that each have a backlog keep a queue of under half a second.
+const COST_TIMES_QUEUE: Duration = Duration::from_millis(16 * 25 * LEAST_COST as u64);
+
 /// What an update takes of the window.
 #[derive(Clone, Copy)]
 pub(super) struct Place {
@@ -92,6 +96,8 @@ pub(super) struct Window {
     ordinary: Limit,
     /// Shared equally by the other sizes that have work. Alone, it never falls below ten updates of 100 HTLCs.
     heavy: Limit,
+    /// What the replicas' queues leave of `ordinary`. One update always fits.
+    ceiling: usize,
     /// When the duties so far would be over at a modest pace.
     paid_at: Time,
 }
@@ -110,6 +116,7 @@ impl Default for Window {
                 alone: Bounds { least: 1024, most: 16_384, tolerated: Duration::from_millis(4) },
                 in_company: Bounds { least: 200, most: 200, tolerated: Duration::from_millis(4) },
             },
+            ceiling: usize::MAX,
             paid_at: Time::ZERO,
         }
     }
@@ -161,9 +168,15 @@ impl Window {
         self.heavy.adapt(queued, is_waited_for(&self.lines[1..SIZES]), has_company);
     }
 
+    /// A small node ends too few duties to find its part of a crowded cluster in steps, so it takes the replicas' word.
+    pub fn follow_queue(&mut self, shared_queue: Duration) {
+        let ceiling = COST_TIMES_QUEUE.as_micros().checked_div(shared_queue.as_micros());
+        self.ceiling = ceiling.map_or(usize::MAX, |cost| (cost as usize).max(1));
+    }
+
     fn has_room(&self, line: usize) -> bool {
         let limit = match line {
-            ORDINARY => self.ordinary.cost,
+            ORDINARY => self.ordinary.cost.min(self.ceiling),
             STUCK => STUCK_PLACES,
             // Ordinary updates that congest the replicas must not push the others out.
             _ => {

@@ -49,10 +49,15 @@ impl World {
             return;
         };
         client.tick_at = Time::MAX;
-        // As when a spare stream takes over.
+        // As when a spare stream takes over, or the only one is dialled again.
         let switched = (self.is_stormy() && self.dice.percent(1)).then(|| self.dice.pick(&[0, 1, 2, 3, 4]));
         self.drive_client(number, |writer, now| {
-            switched.into_iter().for_each(|replica| writer.connected(now, replica));
+            for replica in switched.into_iter() {
+                if now.as_micros() % 2 == 0 {
+                    writer.disconnected(now, replica);
+                }
+                writer.connected(now, replica);
+            }
             writer.tick(now);
         });
     }

@@ -26,6 +26,7 @@ pub const B: ChannelName = ChannelName::of_first_node(0xb);
 pub const HEIGHT: u32 = 500;
 /// For a message that a test makes up, to a cluster from [`Bench::new`].
 pub const HEAD: Head = Head {
+    queue_us: 0,
     node: None,
     birth: Some(Birth::FIRST_RELEASE),
     writer: None,
@@ -519,7 +520,12 @@ impl Bench {
             for action in now.into_iter().chain(after_flush) {
                 let (send, outcome) = match action {
                     Action::Send(to, message) => (Some((to, message)), None),
-                    Action::Run(job) if (self.sheds)(&job) => (Some(job.shed()), None),
+                    Action::Run(job) if (self.sheds)(&job) => {
+                        let refusals = job.shed().into_iter();
+                        self.flying
+                            .extend(refusals.map(|(to, refusal)| (Address::Replica(index), to, refusal)));
+                        (None, None)
+                    }
                     Action::Run(job) => job.run(&self.signers[at], disk),
                     Action::Notify(Notice::Saving(is_saving)) => {
                         self.is_saving[at] = is_saving;

@@ -256,7 +256,7 @@ fn an_excluded_zone_returns_as_a_third_replica_leaves() {
 fn no_record_leaves_a_store_trusted_in_a_retired_life() {
     let mut bench = without(&[1, 2, 3, 4]);
     let (now, vector) = (bench.now, bench.disks[1].image.meta.vector);
-    let head = Head { birth: bench.status(0).birth, node: None, writer: None, vector };
+    let head = Head { birth: bench.status(0).birth, node: None, writer: None, vector, queue_us: 0 };
     let replica = bench.replicas[0].as_mut().unwrap();
     replica.receive(now, Address::Replica(1), Message { id: 0, head, body: Body::Request(Request::Ping) });
     let first = replica.take_effects().writes.remove(0).change;

@@ -33,6 +33,7 @@ mod mangled;
 mod marks;
 mod moves;
 mod nodes;
+mod overload;
 mod preimages;
 mod proof_wait;
 mod proofs;

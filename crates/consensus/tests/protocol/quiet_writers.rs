@@ -59,6 +59,26 @@ fn two_replicas_that_stop_during_a_rest_cost_an_update_only_milliseconds() {
 }
 
 #[test]
+fn a_closed_connection_costs_an_update_no_wait_and_its_spare_is_no_sign_of_life() {
+    for gone in replicas() {
+        let mut bench = quiet();
+        bench.kill(gone);
+        let (step, began) = (bench.next_step(A, 1), bench.now);
+        let ticket = bench.submit(0, Operation::Update { channel: A, step });
+        bench.deliver();
+        bench.writers[0].disconnected(bench.now, gone);
+        bench.step(Duration::ZERO);
+        assert!(bench.has_ended(ticket) && bench.now == began);
+    }
+    let mut bench = quiet();
+    bench.connect_only(&[0, 1]);
+    bench.wait(2000);
+    (2..5).for_each(|replica| bench.writers[0].changed_stream(bench.now, replica));
+    let step = bench.next_step(A, 1);
+    assert_eq!(bench.save(0, A, step), Err(Refusal::NoMajority.into()));
+}
+
+#[test]
 fn it_misses_a_majority_within_a_second_and_a_half_and_finds_it_back() {
     let mut bench = quiet();
     bench.connect_only(&[0, 1]);

@@ -38,6 +38,7 @@ fn a_new_writer_outbids_one_that_the_replicas_have_only_heard_of() {
     bench.silence_writers();
     // As real disks hear it from an image that is then switched off.
     let head = Head {
+        queue_us: 0,
         writer: Some(Epoch { counter: 50, random: 7 }),
         vector: bench.disks[0].image.meta.vector,
         ..HEAD

@@ -163,6 +163,7 @@ fn a_client_that_does_carry_its_lives_back_costs_one_for_each_delay() {
 fn pings_in_its_own_name_do_not_make_a_replica_retire_its_life() {
     let mut bench = Bench::new();
     let head = Head {
+        queue_us: 0,
         birth: bench.status(0).birth,
         node: None,
         writer: None,

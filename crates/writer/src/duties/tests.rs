@@ -87,37 +87,32 @@ fn a_heavy_duty_goes_to_one_replica_and_leaves_the_near_ones_to_the_rest() {
 }
 
 #[test]
-fn few_late_duties_are_asked_for_twice_until_they_are_overdue_and_none_under_load() {
+fn few_late_duties_are_asked_for_twice_until_they_are_overdue_and_only_of_idle_replicas() {
     let allowed = MOST_SECOND_REQUESTS_AT_ONCE as usize;
-    assert_eq!(moved_as_time_passes(zones(5)), [0, allowed, 0, 500 - allowed]);
-    assert_eq!(moved_as_time_passes(zones(20)), [0, 0, 0, 500]);
+    assert_eq!(moved_as_time_passes(Some(0)), [0, allowed, 0, 500 - allowed, 500]);
+    assert_eq!(moved_as_time_passes(Some(2))[..4], [0, 0, 0, 500]);
+    assert_eq!(moved_as_time_passes(None)[..4], [0, 0, 0, 500]);
 }
 
 #[test]
-fn one_of_many_writers_repeats_almost_nothing_while_every_replica_is_slow() {
-    let moved = |is_quiet, usual_ms| {
-        let (mut link, mut times) = (zones(5), DutyTimes::default());
-        link.is_quiet = is_quiet;
-        (0..100).for_each(|_| times.record(0, Duration::from_millis(usual_ms)));
-        let mut duties = assign(&mut link, &mut times, 100);
-        [OVERDUE * 3, OVERDUE_IN_CONGESTION].map(|wait| {
-            link.now += wait;
-            replicas().for_each(|replica| link.peers.heard(replica, link.now));
-            duties.extract_if(.., |duty| !duty.assign(&mut link, &mut times).is_empty()).count()
-        })
-    };
-    assert_eq!([moved(true, 100), moved(true, 1), moved(false, 100)], [[1, 99], [100, 0], [100, 0]]);
+fn no_duty_is_overdue_while_its_holders_queue_explains_the_delay() {
+    assert_eq!(moved_as_time_passes(Some(400)), [0, 0, 0, 0, 500]);
 }
 
-fn moved_as_time_passes(mut link: Link) -> [usize; 4] {
-    let mut times = DutyTimes::default();
+/// Every replica is there, and reports this queue if any.
+fn moved_as_time_passes(queue_ms: Option<u64>) -> [usize; 5] {
+    let (mut link, mut times) = (zones(5), DutyTimes::default());
+    link.now += Duration::from_micros(1);
     let mut duties = assign(&mut link, &mut times, 500);
     let mut moved_after = |wait| {
         link.now += wait;
-        replicas().for_each(|replica| link.peers.heard(replica, link.now));
-        duties.extract_if(.., |duty| !duty.assign(&mut link, &mut times).is_empty()).count()
+        for replica in replicas() {
+            link.peers.heard(replica, link.now);
+            queue_ms.inspect(|ms| link.peers.hear_queue(replica, Duration::from_millis(*ms), link.now));
+        }
+        duties.iter_mut().map(|duty| duty.assign(&mut link, &mut times)).filter(|to| !to.is_empty()).count()
     };
-    [FAR * 2, FAR, FAR, OVERDUE].map(&mut moved_after)
+    [FAR * 2, FAR, FAR, OVERDUE, OVERDUE * 4].map(&mut moved_after)
 }
 
 #[test]
