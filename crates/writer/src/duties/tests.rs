@@ -102,7 +102,7 @@ fn no_duty_is_overdue_while_its_holders_queue_explains_the_delay() {
 /// Every replica is there, and reports this queue if any.
 fn moved_as_time_passes(queue_ms: Option<u64>) -> [usize; 5] {
     let (mut link, mut times) = (zones(5), DutyTimes::default());
-    link.now += Duration::from_micros(1);
+    link.now += FAR;
     let mut duties = assign(&mut link, &mut times, 500);
     let mut moved_after = |wait| {
         link.now += wait;
