@@ -72,9 +72,7 @@ impl Liveness {
 
     /// A majority's are no longer.
     pub fn usual_queue(&self) -> Duration {
-        let mut queues = self.queues;
-        queues.sort_unstable();
-        queues[MAJORITY - 1]
+        median(self.queues)
     }
 
     /// On a thin line a long answer takes seconds, and the pongs wait behind it.
@@ -96,16 +94,18 @@ impl Liveness {
         now.saturating_sub(self.answered[usize::from(replica)])
     }
 
+    pub fn usual_silence(&self, now: Time) -> Duration {
+        now.saturating_sub(median(self.answered))
+    }
+
     pub fn next_ping(&self) -> Time {
         self.pinged.map_or(Time::ZERO, |pinged| pinged + PING_EVERY)
     }
 
     /// Those that are lost, or have been silent for this much longer than a majority has and their queues explain.
     pub fn lagging(&self, by: Duration) -> ReplicaSet {
-        let mut answered = self.answered;
-        answered.sort_unstable();
-        let lags =
-            |one| answered[REPLICAS - MAJORITY] > self.answered[usize::from(one)] + self.queue(one) + by;
+        let usual = median(self.answered);
+        let lags = |one| usual > self.answered[usize::from(one)] + self.queue(one) + by;
         replicas().filter(|one| self.closed.contains(*one) || lags(*one)).collect()
     }
 
@@ -134,4 +134,9 @@ impl Liveness {
     pub fn majority_serving(&self, now: Time) -> bool {
         replicas().filter(|replica| self.is_serving(*replica, now)).count() >= MAJORITY
     }
+}
+
+fn median(mut all: [Duration; REPLICAS]) -> Duration {
+    all.sort_unstable();
+    all[MAJORITY - 1]
 }

@@ -183,9 +183,14 @@ impl Signing {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(params.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem())
     }
+}
+
+/// P-256 is as strong as a channel's keys. With P-384, a thousand nodes that dial together outlast the handshake's limit.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn write_new_authority(path: &Path, cluster: ClusterId) -> Result<(), ConfigError> {
@@ -195,7 +200,7 @@ fn write_new_authority(path: &Path, cluster: ClusterId) -> Result<(), ConfigErro
         let mut params = parameters(cluster.dns_name("authority"), name, AUTHORITY_LIFETIME)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(params.self_signed(&key)?.pem() + &key.serialize_pem())
     };
     write_private(path, &generate().in_file(path)?)

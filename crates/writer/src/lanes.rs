@@ -359,7 +359,7 @@ impl Lanes {
 
     /// Moves this channel on, and then those that it has made room for.
     fn drive(&mut self, link: &mut Link, channel: ChannelName) {
-        self.window.follow_queue(link.peers.shared_queue());
+        self.window.follow_queue(link.peers.shared_queue(link.is_quiet, link.now));
         self.advance(link, channel);
         while let Some((next, place)) = self.window.admit_next() {
             let lane = self.lanes.get_mut(&next).expect("a lane stays while it is in line");
