@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a check of [unreleased work](../unreleased-work.md), which shares this code
-- Test: `a_surge_is_saved_with_no_duty_done_twice_few_pings_and_a_share_for_each_node` in `crates/consensus/tests/protocol/overload.rs`, and the scenes `overload` and `reconnect` of `testing/scale`
+- Test: `a_surge_is_saved_with_few_repeats_few_pings_and_a_share_for_each_node` in `crates/consensus/tests/protocol/overload.rs`, and the scenes `overload` and `reconnect` of `testing/scale`
 
 **How it showed.** One node saved nothing for 98 s, and another for 57 s. Nothing was lost. With 4.5 cores the longest gap was 4.6 s.
 
