@@ -135,7 +135,9 @@ Two kinds of siege were added for that. At the *brink* the wallet has up to thre
 | **and keeps two coins for each idle channel, up to 100** | both won | 0 of 600 sudden ones, and 0 of 210 of the usual draw |
 
 We guessed that cutting for the pending HTLCs would end it, but the sieges had always left two blocks for that split. A wallet with one channel is not cut ahead, since its only coin was then in a split when its close was ordered.
-A second change output on a close was not built: a lone coin would still pay for only one close. Nor was admission by coins, since the writer does not know a payment's channel.
+A second change output on a close was not built: a lone coin would still pay for only one close. Nor was a count of coins in the writer, which does not know a payment's channel.
+That left [the block before the split](bugs/admission-precedes-the-first-split.md), which lost 1 of 100 sieges. A coin in a split now counts for one channel, and 0 of 600 lose. The other sieges give the split its blocks first, so their seeds are other scenes than before.
+More coins take more inputs at the insured rate, so a wallet of a few coins and many channels admits about a tenth less. The 77 forwards above are 73.
 
 ### The cost to updates
 

@@ -1,6 +1,6 @@
 # A small wallet that has not had a block for its split admits HTLCs that an outage right then can leave without coins
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a tester of the fixes
 - Test: `an_outage_before_the_first_split_loses_no_admitted_htlc` in `crates/claims/tests/chain/insured.rs`
@@ -9,4 +9,6 @@
 
 **Cause.** [The split ahead of admission](large-coin-serves-one-last-claim.md) takes a block, and admission counts the sum meanwhile. So it takes a wallet with fewer coins than channels need, whose split after a top-up or new channels has not confirmed. With two blocks before the HTLCs, none of 600 such sieges lost any.
 
-**Left to try.** Until that split confirms, counting each of its coins for no more than one channel's close and claim.
+**Fix.** While channels outnumber the coins, one that is being split counts for no more than one channel's close and claim. None of 600 such sieges loses an HTLC now.
+
+**Cost.** Such a wallet admits less for a block: a lone coin backs one small forward.

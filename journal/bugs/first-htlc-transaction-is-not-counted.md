@@ -10,6 +10,6 @@
 **Cause.** The fee coin and change of a channel's first HTLC transaction are left out until the close confirms (`HtlcTransactions::further`). The need in `status` has them.
 
 **Tried.** Counting them makes two small wallets decline forwards that tests require: the third batch in `a_flood_is_forwarded_only_as_far_as_the_wallet_can_claim_it`, and the third forward in
-`one_coin_backs_no_more_forwards_than_it_has_blocks_for`. The writer books both closes of each forward even if they count already, so that would have to be made exact first.
+`one_coin_backs_one_forward_until_its_split_has_confirmed`. The writer books both closes of each forward even if they count already, so that would have to be made exact first.
 
 **Fix.** Admission, reservations and `status` share one cost function, `Prices` in `policy/src/prices.rs`, which counts every transaction. The flood's third batch had fitted only through this bug: at 75 sat/vB it needs 1,416,000 sat of coins that are worth 1,347,000. That test now has two more coins, and still admits exactly three batches.

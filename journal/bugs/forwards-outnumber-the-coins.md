@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: an independent tester of claims on chain
-- Test: `one_coin_backs_no_more_forwards_than_it_has_blocks_for` in `crates/claims/tests/chain/forwards.rs`
+- Test: `one_coin_backs_one_forward_until_its_split_has_confirmed` in `crates/claims/tests/chain/forwards.rs`
 
 **How it showed.** Four coins of 720,000 sat admitted 50 forwards, each from its own channel. The node died, and 36 were lost with 2,492,250 sat left in the wallet. Release 0.3.0 loses some too.
 

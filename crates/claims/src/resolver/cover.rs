@@ -78,6 +78,14 @@ impl Engine {
         in_proportion(supply_sat, insured_sat.min(held.to_sat()), held.to_sat().max(1))
     }
 
+    /// An outage may come before the split confirms. So while channels outnumber coins, it backs only one channel's HTLC.
+    fn most_for_a_coin_in_a_split(&self) -> Amount {
+        let (prices, channels) = (self.forecast.exposure.rates().to_win_insured(), self.unclosed_channels());
+        let input_sat = prices.fee_sat(FeeCoin::INPUT_WEIGHT.to_wu());
+        let one = Amount::from_sat(prices.close_sat(1) + prices.claim_sat(u64::MAX, true) + input_sat);
+        if channels > 1 && self.wallet.coins_missing(channels, one) > 0 { one } else { Amount::MAX_MONEY }
+    }
+
     fn measure(&self, as_of: Time) -> WalletMeasure {
         let exposure = &self.forecast.exposure;
         let rate = FeeRate::from_sat_per_kwu(exposure.rates().insured.sat_per_kwu);
@@ -86,8 +94,10 @@ impl Engine {
         let stuck = self.pending.stuck_coins(self.tracker.height());
         let fee_for = |coin: FeeCoin| stuck.get(&coin.outpoint).copied().unwrap_or_default();
         let for_a_coin = self.wallet.spendable(rate).map(fee_for).min().unwrap_or_default();
+        let while_split = self.most_for_a_coin_in_a_split();
         let held = self.wallet.worth(rate, |coin| match change.get(&coin.outpoint) {
             _ if self.wallet.leaving.may_be_at_miners(coin.outpoint) => Amount::ZERO,
+            None if self.wallet.splitting.contains(&coin.outpoint) => coin.value.min(while_split),
             change => change.copied().unwrap_or(coin.value),
         });
         // What is offered has left the wallet, and so is needed no longer.

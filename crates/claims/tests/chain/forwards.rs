@@ -802,9 +802,8 @@ fn a_peers_own_htlcs_stop_no_forward_onto_its_channel() {
     assert_eq!(cause, None);
 }
 
-/// A coin pays for one transaction in each of an HTLC's 18 blocks, and a forward takes two.
 #[test]
-fn one_coin_backs_no_more_forwards_than_it_has_blocks_for() {
+fn one_coin_backs_one_forward_until_its_split_has_confirmed() {
     let mut world = World::with_wallet(&[783_000]).without_padding();
     world.set_fees(10, 1);
     world.mine(4);
@@ -816,18 +815,21 @@ fn one_coin_backs_no_more_forwards_than_it_has_blocks_for() {
         world.offer(onward, 0..payment + 1).is_none()
     };
     let made = (0..20).take_while(is_made).count();
-    assert!((3..=8).contains(&made), "{made}");
+    assert_eq!(made, 1);
+    world.await_split();
+    assert_eq!(world.offer(onward, 0..2), None);
 }
 
 /// Each closes its channel if the peer holds it, and our balance pays for that whatever the HTLC is worth.
 #[test]
 fn tiny_forwards_count_for_a_whole_close_each() {
     for waits_ms in [0, 1000] {
-        let mut world = World::insuring_least(&[Reserve::COIN_SAT; 2]);
+        let mut world = World::insuring_least(&[280_000; 2]);
         world.promise_closes(0);
         world.set_fees(50, 1);
         world.mine(4);
         let (incoming, onward) = (world.open(), world.open_many(24));
+        world.await_split();
         let htlcs = Vec::from_iter((0..24).map(|payment| world.htlc(Received, payment, 500, 40)));
         world.carry(incoming, &htlcs).unwrap();
         let is_made = |(payment, id): &(u32, ChannelName)| {
@@ -903,11 +905,12 @@ fn forwards_count_for_a_transaction_at_each_size_also_while_their_channel_closes
 /// At 50 sat/vB the close of each channel takes 130,000 sat.
 #[test]
 fn tiny_forwards_count_for_their_outputs_in_a_close() {
-    let mut world = World::insuring_least(&[Reserve::COIN_SAT, Reserve::COIN_SAT, 50_000]);
+    let mut world = World::insuring_least(&[280_000, 280_000, 50_000]);
     world.promise_closes(0);
     world.set_fees(50, 1);
     world.mine(4);
     let (incoming, onward) = (world.open_many(5), world.open_many(5));
+    world.await_split();
     let is_made = |(first, id): &(u32, ChannelName)| {
         let received = (*first..first + 50).map(|payment| world.htlc(Received, payment, 400, 40));
         world.carry(incoming[*first as usize / 50], &Vec::from_iter(received)).unwrap();
@@ -944,7 +947,7 @@ fn the_recommended_wallet_admits_the_forwards_that_the_manual_promises() {
         };
         (0..500).step_by(each as usize).take_while(is_made).count() as u32 * each
     };
-    assert_eq!([admitted(50, 500_000), admitted(1, 1_000_000), admitted(1, 100_000)], [200, 17, 77]);
+    assert_eq!([admitted(50, 500_000), admitted(1, 1_000_000), admitted(1, 100_000)], [200, 17, 73]);
 }
 
 /// It has LDK's slots, and one old channel without limits. Payments are from 1,000 to 1,000,000 sat, evenly in their logarithm.
@@ -1010,6 +1013,7 @@ fn forwards_leave_the_wallet_enough_for_the_promised_closes() {
     world.set_fees(2, 1);
     world.mine(4);
     let (idle, onward) = (world.open_many(80), world.open());
+    world.await_split();
     let is_made = |first: &u32| {
         let incoming = world.open();
         world.receive(incoming, *first..first + 10);
@@ -1027,8 +1031,9 @@ fn forwards_leave_the_wallet_enough_for_the_promised_closes() {
 
 #[test]
 fn a_wallet_that_is_too_small_for_the_promised_closes_still_forwards() {
-    let mut world = World::with_wallet(&[272_000; 4]);
+    let mut world = World::with_wallet(&[305_000; 4]);
     let ids = world.open_many(60);
+    world.await_split();
     world.receive(ids[0], 0..1);
     world.wait(1000);
     assert_eq!(world.offer(ids[1], 0..1), None);

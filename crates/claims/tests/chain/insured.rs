@@ -55,6 +55,8 @@ enum Twist {
     Brink,
     /// That outage begins as the last HTLC is admitted.
     Sudden,
+    /// The wallet has had no block for its split.
+    Unsplit,
 }
 
 struct Siege {
@@ -89,9 +91,13 @@ impl Siege {
     fn sudden(seed: u64) -> Self {
         let mut siege = Self::at_the_brink(seed);
         siege.twists.push(Twist::Sudden);
-        // The wallet and the channels are not new.
-        siege.world.mine_slowly_to(siege.start + 2);
-        Self { start: siege.world.height(), ..siege }
+        siege
+    }
+
+    /// The same, where no block has come since the channels were opened.
+    fn unsplit(seed: u64) -> Self {
+        let (slots, twist) = [(483, Twist::Tight), (8, Twist::Padding)][seed as usize % 2];
+        Self::draw_with(seed, slots, &[twist, Twist::Brink, Twist::Sudden, Twist::Unsplit])
     }
 
     fn draw_with(seed: u64, slots: usize, twists: &[Twist]) -> Self {
@@ -123,6 +129,9 @@ impl Siege {
         let ids = (0..dice.random_range(2..14_usize)).map(|_| world.open_limited_to(slots));
         let (htlcs, twists) = (BTreeMap::from_iter(ids.map(|id| (id, Vec::new()))), twists.to_vec());
         world.wait(1_000);
+        if !twists.contains(&Twist::Unsplit) {
+            world.await_split();
+        }
         Self { start: world.height(), world, dice, insured, htlcs, admitted: Vec::new(), calm, slots, twists }
     }
 
@@ -276,7 +285,7 @@ fn premiums_shrink_for_a_close_that_has_no_reservation_too() {
 
 #[test]
 fn a_claim_by_preimage_whose_coin_was_taken_is_not_given_up_as_pinned_in_its_last_block() {
-    assert_eq!(Siege::draw_with(50_174, 483, &[Twist::Tight]).play(), (8, vec![]));
+    assert_eq!(Siege::draw_with(50_174, 483, &[Twist::Tight]).play(), (11, vec![]));
 }
 
 #[test]
@@ -311,7 +320,7 @@ fn the_splits_for_ordered_closes_leave_the_insurance_too() {
 fn two_blocks_are_enough_for_a_wallet_whose_sum_is_in_few_coins() {
     for seed in [410_275, 410_457] {
         let (worthwhile, lost) = Siege::draw(seed).play();
-        assert!(worthwhile >= 10 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+        assert!(worthwhile >= 6 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
     }
     assert_eq!(Siege::at_the_brink(500_227).play().1, [0; 0]);
 }
@@ -324,8 +333,8 @@ fn an_outage_right_after_admission_finds_the_wallet_split_already() {
 
 #[test]
 fn an_outage_before_the_first_split_loses_no_admitted_htlc() {
-    let lost = Siege::draw_with(600_007, 8, &[Twist::Padding, Twist::Brink, Twist::Sudden]).play().1.len();
-    open_bug::expect_failure!("admission-precedes-the-first-split", lost, right: 0, today: 1..);
+    let (worthwhile, lost) = Siege::unsplit(600_007).play();
+    assert!(worthwhile > 0 && lost.is_empty(), "{lost:?} of {worthwhile}");
 }
 
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
@@ -360,6 +369,12 @@ fn the_same_over_many_sieges_at_the_brink() {
 #[ignore = "a search that takes minutes"]
 fn the_same_over_many_sudden_sieges() {
     search(Siege::sudden);
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_unsplit_sieges() {
+    search(Siege::unsplit);
 }
 
 fn search(draw: fn(u64) -> Siege) {

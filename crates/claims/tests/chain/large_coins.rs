@@ -31,6 +31,11 @@ impl World {
         }
     }
 
+    /// Until then, a wallet with fewer coins than channels admits less.
+    pub fn await_split(&mut self) {
+        self.mine_slowly_to(self.height() + 2);
+    }
+
     fn set_nodes(&mut self, settings: NodeSettings) {
         replicas().for_each(|replica| self.chain.set_node(replica, settings));
     }

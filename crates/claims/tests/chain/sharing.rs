@@ -112,6 +112,7 @@ fn a_node_whose_own_payments_or_closes_outgrow_the_wallet_stops_only_its_own_for
 fn promised_at_once(nodes: u64, rounds: u32) -> usize {
     let mut world = with_coins(40, Reserve::COIN_SAT);
     (1..=nodes).for_each(|node| _ = Router::open(&mut world, NodeId(node)));
+    world.await_split();
     world.wait(1500);
     let mut tickets = Vec::new();
     for payment in 0..rounds {
