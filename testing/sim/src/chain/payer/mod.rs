@@ -24,7 +24,7 @@ use crate::{
 
 /// At 50 sat/vB, this wallet claims about 100 HTLCs.
 const COINS: usize = 30;
-const COIN_SAT: u64 = 50_000;
+const COIN_SAT: u64 = 54_400;
 const SAT_PER_VB: u32 = 50;
 const BLOCK_GAP: Duration = ms(1_500);
 /// For a replica that has started to have read the chain and the wallet.
