@@ -456,3 +456,14 @@ fn status_and_the_recommended_wallet_count_free_slots() {
     assert!(status.htlc_cover_sat.abs_diff(full_vb * 250) < 2_000, "{}", status.htlc_cover_sat);
     assert_eq!(htlcs_covered_by(&status), 750_000 / (full_vb * 5 / 4 + 3 * 68));
 }
+
+#[test]
+fn a_small_wallet_is_cut_for_idle_channels_unless_there_is_only_one() {
+    let coins = [1, 3].map(|channels| {
+        let mut world = world_at(2, &[700_000]);
+        world.open_many(channels);
+        world.await_split();
+        world.status(0).fee_coins
+    });
+    assert_eq!(coins, [1, 7]);
+}
