@@ -78,7 +78,7 @@ An adopted channel's monitor asks to sign only its newest commitment. If the dis
 | Give the monitor the old commitment again | The monitor closes by itself at a deadline, and has then chosen already. |
 | **Let the manager take it, and keep the update from the monitor until it is saved** | The monitor never has a commitment that the store lacks, so a close needs no write but its note. |
 
-A plain queue behind the update would keep a preimage from the monitor, which then would not close for its HTLC. So a preimage or a revocation passes, and the two swap ids. A close replaces the waiting update by an empty one.
+A plain queue behind the update would keep a preimage from the monitor, which then would not close for its HTLC. So a preimage or a revocation's secret passes, and the two swap ids. At first the whole update passed, [with the peer's next commitment](bugs/ldk-revocation-passes-with-a-commitment.md). A close replaces the waiting update by an empty one.
 If its commit lands after all, a successor has both commitments, and a monitor knows its last two. The handler no longer has to drop commitments on full disks.
 
 ## What the storm found

@@ -57,8 +57,13 @@ impl Deferred {
         let entry = |awaits| Entry { update: update.clone(), kind, awaits };
         match kind {
             Kind::Holder | Kind::Other => queue.push_back(entry(Some(commits.save_next()))),
-            // The monitor may need it on chain before there is room.
-            Kind::Secret => queue.push_front(entry(None)),
+            // The monitor may need it on chain before there is room. The peer's next commitment can come in the same
+            // update, and that keeps its place, since it builds on ours.
+            Kind::Secret => {
+                let last = queue.back_mut().expect("a queue goes with its last update");
+                let update = update_bytes::leave_later_steps(channel, update, &mut last.update);
+                queue.push_front(Entry { update, kind, awaits: None });
+            }
             Kind::Close => {
                 for earlier in queue.iter_mut() {
                     // As if the peer's message had been lost.

@@ -3,7 +3,7 @@
 use channel::{Preimage, Signature};
 use lightning::{
     chain::channelmonitor::ChannelMonitorUpdate,
-    util::ser::{BigSize, Readable},
+    util::ser::{BigSize, Readable, Writeable},
 };
 use memchr::memmem;
 
@@ -27,7 +27,7 @@ const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
 pub(super) enum Kind {
     /// Our next commitment.
     Holder,
-    /// A preimage, or the peer's revocation. Neither depends on our commitment.
+    /// A preimage, or the peer's revocation. Neither depends on our commitment, but a second step may.
     Secret,
     Close,
     Other,
@@ -82,6 +82,33 @@ fn after_close(channel: LdkChannelId, step: u8, field: &[u8]) -> ChannelMonitorU
 /// It only uses up an id.
 pub(super) fn empty(channel: LdkChannelId) -> ChannelMonitorUpdate {
     with_steps(channel, &[])
+}
+
+/// Returns the first step of `update` alone, and adds the others to `earlier`. Both need their ids again.
+pub(super) fn leave_later_steps(
+    channel: LdkChannelId,
+    update: &ChannelMonitorUpdate,
+    earlier: &mut ChannelMonitorUpdate,
+) -> ChannelMonitorUpdate {
+    let (bytes, earlier_bytes) = (update.encode(), earlier.encode());
+    let all = steps(&bytes);
+    let (first, later) = all.split_at(1);
+    *earlier = with_steps(channel, &[&steps(&earlier_bytes), later].concat());
+    with_steps(channel, first)
+}
+
+/// Each is its type, the length of its fields, and those.
+fn steps(update: &[u8]) -> Vec<&[u8]> {
+    let (head, mut rest) = update.split_at(FIRST_STEP);
+    let count = u64::from_be_bytes(*head.last_chunk().expect("it is longer"));
+    let next = |_| {
+        let mut fields = &rest[1..];
+        let BigSize(length) = Readable::read(&mut fields).expect("this is the pinned LDK's format");
+        let step;
+        (step, rest) = rest.split_at(rest.len() - fields.len() + length as usize);
+        step
+    };
+    (0..count).map(next).collect()
 }
 
 fn with_steps(channel: LdkChannelId, steps: &[&[u8]]) -> ChannelMonitorUpdate {

@@ -57,7 +57,7 @@ fn on_small_disks(mut world: Guarded) -> Result<Guarded> {
     Ok(world)
 }
 
-fn adopt_on_small_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
+pub fn adopt_on_small_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     let (mut world, path) = adopt(cluster)?;
     world.pay_c(&path.bc, 50_000)?;
     let mut world = on_small_disks(world)?;
@@ -65,7 +65,7 @@ fn adopt_on_small_disks(cluster: &Arc<Cluster>) -> Result<(Guarded, Path)> {
     Ok((world, path))
 }
 
-fn fill(world: &mut Guarded) -> Result<Vec<PathBuf>> {
+pub fn fill(world: &mut Guarded) -> Result<Vec<PathBuf>> {
     fill_only(world, 0..5)
 }
 
@@ -175,7 +175,7 @@ fn take_commitments_as_the_disks_fill(
     Ok((world, path, from_a, fillers))
 }
 
-fn signed_close(world: &mut Guarded, hop: &Hop, has_payment: bool) -> Result<Transaction> {
+pub fn signed_close(world: &mut Guarded, hop: &Hop, has_payment: bool) -> Result<Transaction> {
     let commitment = signed_close_within(world, hop, PATIENCE)?.context("B withholds its commitment")?;
     let found = commitment.output.iter().any(|it| it.value.to_sat() == 5_000);
     ensure!(found == has_payment, "whether it has the last payment: {found}");

@@ -5,6 +5,7 @@ mod adopted_backups;
 mod block_sources;
 mod claims;
 mod cooperation;
+mod crossings;
 mod declines;
 mod example;
 mod fees;
@@ -294,6 +295,9 @@ fn main() -> Result<()> {
         full_disks::the_one_before_is_if_the_disks_did_not_take_it,
         full_disks::a_monitor_closes_for_a_preimage_that_came_after_such_a_commitment,
         full_disks::both_payments_end_once_there_is_room,
+        crossings::both_payments_end,
+        crossings::so_they_do_after_a_kill_at_each_commit,
+        crossings::on_full_disks_the_monitor_gets_the_secret_and_closes_without_the_claim,
         lost_forwards::nor_do_they_while_the_replicas_have_yet_to_see_that_close,
         lost_forwards::a_close_in_a_plain_blackout_holds_no_forward,
     ];
