@@ -301,6 +301,7 @@ async fn tick(replica: Handle) {
             (true, true) => {}
             (false, false) => drop(replica.drive(|machine, now| {
                 machine.set_clock(UNIX_EPOCH.elapsed().unwrap_or_default());
+                machine.set_reading_wait(replica.dispatcher().reading_wait());
                 machine.tick(now);
             })),
         }

@@ -67,6 +67,10 @@ pub(crate) struct CatchUp {
     urgent_turn: usize,
     frees: Frees,
     backlog_since: Option<Time>,
+    /// How long a node's request waits to be read.
+    reading_wait: Duration,
+    /// By then it has read what the nodes had sent when the last listing came.
+    read_up_at: Time,
     /// False while a rejoin is getting on.
     follows_peers: bool,
     /// A successor is no part of a majority yet, so it needs one peer more.
@@ -82,6 +86,8 @@ impl Default for CatchUp {
             urgent_turn: 0,
             frees: Frees::default(),
             backlog_since: None,
+            reading_wait: Duration::ZERO,
+            read_up_at: Time::ZERO,
             follows_peers: true,
             is_successor: false,
         }
@@ -97,6 +103,11 @@ impl Replica {
     /// A read from the writer's socket has left more behind.
     pub fn hear_of_backlog(&mut self, now: Time) {
         self.core.backlog_until = now + BETWEEN_READS;
+    }
+
+    /// How long a node's request waits to be read, with so many sockets to go round.
+    pub fn set_reading_wait(&mut self, wait: Duration) {
+        self.catch_up.reading_wait = wait.min(LONGEST_BACKLOG);
     }
 }
 
@@ -147,6 +158,9 @@ impl CatchUp {
             peer.listed_as_of = Some(peer.current_as_of.after(asked_at, listing.complete));
         }
         (peer.cursor, peer.timeouts) = (listing.next, 0);
+        if core.now >= self.read_up_at && !listing.summaries.is_empty() {
+            self.read_up_at = core.now + self.reading_wait;
+        }
         self.listed.add_listing(from, listing.summaries);
         self.follow(core);
     }
@@ -202,6 +216,7 @@ impl CatchUp {
     fn awaits_own_socket(&mut self, core: &Core) -> bool {
         self.backlog_since = (core.now < core.backlog_until).then(|| self.backlog_since.unwrap_or(core.now));
         self.backlog_since.is_some_and(|since| core.now < since + LONGEST_BACKLOG)
+            || core.now < self.read_up_at
     }
 
     fn list(&mut self, core: &mut Core) {

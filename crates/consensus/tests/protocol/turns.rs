@@ -182,6 +182,19 @@ fn a_rejoin_ends_even_if_every_job_that_gives_a_turn_is_dropped() {
 }
 
 #[test]
+fn a_replica_that_is_slow_to_read_copies_only_what_has_not_come_by_then() {
+    let mut bench = Bench::new();
+    bench.pass_only(|from, to, _| !matches!((from, to), (Address::Client(_), Address::Replica(0))));
+    bench.replicas[0].as_mut().unwrap().set_reading_wait(std::time::Duration::from_millis(300));
+    bench.advance(0, A, 1);
+    let has_it = [300, 500].map(|milliseconds| {
+        bench.wait(milliseconds);
+        bench.record(0, A).states().any(|state| state.seq == 1)
+    });
+    assert_eq!(has_it, [false, true]);
+}
+
+#[test]
 fn a_replica_copies_nothing_while_its_socket_has_a_backlog_unless_that_lasts() {
     let mut bench = Bench::new();
     bench.pass_only(|from, to, _| !matches!((from, to), (Address::Client(_), Address::Replica(0))));
