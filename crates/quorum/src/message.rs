@@ -474,11 +474,9 @@ pub struct Advice {
     pub misfunded: Vec<ChannelName>,
 }
 
-/// How much curve work there is, and how much of it a replica can do. All zero from one that does not say.
+/// What a writer needs to know to share a replica with others.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Load {
-    /// The workers, in thousandths, that it would take to check and sign every writer's updates once.
-    pub needed_milliworkers: u32,
     pub workers: u16,
     /// How often an update has come from another node than the one before it. A lone node makes none.
     pub turns_a_second: u32,

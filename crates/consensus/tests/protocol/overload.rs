@@ -91,7 +91,7 @@ fn a_surge_is_saved_with_few_repeats_few_pings_and_a_share_for_each_node() {
     let pings_a_second = tally.pings as f64 / took.as_secs_f64() / NODES as f64;
     let shown = format!("{took:?} of {at_best:?}, {tally:?}, {pings_a_second:.1} pings, least {least_saved}");
     println!("{shown}");
-    assert!(took < at_best * 6 / 5 && tally.duties <= channels.len() * 11 / 10, "{shown}");
-    assert!(tally.longest_queue as u64 * DUTY_MS < 1200 && pings_a_second < 10.0, "{shown}");
+    assert!(took < at_best * 10 / 9 && tally.duties <= channels.len() * 21 / 20, "{shown}");
+    assert!(tally.longest_queue as u64 * DUTY_MS < 1000 && pings_a_second < 10.0, "{shown}");
     assert!(least_saved >= 2, "{shown}");
 }

@@ -1,16 +1,14 @@
-use quorum::Load;
-
 use super::*;
 
 const FAR: Duration = Duration::from_millis(20);
 
-/// Replicas 1 and 3 share the writer's zone. Each has eight workers, of which the load needs this many.
-fn zones(needed_workers: u32) -> Link {
+/// Replicas 1 and 3 share the writer's zone, and report this queue.
+fn zones(near_queue_ms: u64) -> Link {
     let mut link = Link::new(None, 0, Time::ZERO);
     for replica in replicas() {
-        link.peers.hear_pong(replica, 0, if replica % 2 == 1 { Duration::ZERO } else { FAR });
-        link.peers.of(replica).load =
-            Load { needed_milliworkers: needed_workers * 1000, workers: 8, turns_a_second: 0 };
+        let is_near = replica % 2 == 1;
+        link.peers.hear_pong(replica, 0, if is_near { Duration::ZERO } else { FAR });
+        link.peers.set_queue(replica, Duration::from_millis(if is_near { near_queue_ms } else { 0 }));
     }
     link
 }
@@ -33,27 +31,18 @@ fn shares_of_a_small_writer(link: &mut Link) -> [usize; REPLICAS] {
 }
 
 #[test]
-fn a_small_writer_goes_by_the_whole_clusters_load() {
-    for needed_workers in [1, 5] {
-        let light = shares_of_a_small_writer(&mut zones(needed_workers));
-        assert_eq!([light[0], light[1] + light[3], light[2], light[4]], [0, 1000, 0, 0]);
-    }
-    let under_load = shares_of_a_small_writer(&mut zones(20));
-    assert!(under_load.iter().all(|share| (180..=220).contains(share)), "{under_load:?}");
-}
-
-#[test]
-fn replicas_that_report_no_load_get_even_shares_and_no_duty_twice() {
-    let mut link = zones(0);
-    replicas().for_each(|replica| link.peers.of(replica).load = Load::default());
-    let shares = shares_of_a_small_writer(&mut link);
-    assert!(shares.iter().sum::<usize>() == 1000 && shares.iter().all(|share| *share > 180), "{shares:?}");
+fn a_small_writer_goes_by_the_way_and_the_queue() {
+    let is_used = |near_queue_ms| shares_of_a_small_writer(&mut zones(near_queue_ms)).map(|share| share > 0);
+    assert_eq!([0, 10].map(is_used), [[false, true, false, true, false]; 2]);
+    assert_eq!(is_used(40), [true, false, true, false, true]);
+    let level = shares_of_a_small_writer(&mut zones(20));
+    assert!(level.iter().all(|share| (180..=220).contains(share)), "{level:?}");
 }
 
 #[test]
 fn a_burst_is_shared_evenly_before_any_report_shows_it() {
     for away in [&[][..], &[0, 1]] {
-        let mut link = zones(5);
+        let mut link = zones(0);
         away.iter().for_each(|replica| link.peers.set_serving(*replica, false));
         assign(&mut link, &mut DutyTimes::default(), 900);
         let even = 900 / (REPLICAS - away.len());
@@ -79,7 +68,7 @@ fn a_channel_returns_to_the_replica_that_has_its_keys_at_hand() {
 
 #[test]
 fn a_heavy_duty_goes_to_one_replica_and_leaves_the_near_ones_to_the_rest() {
-    let (mut link, mut times) = (zones(1), DutyTimes::default());
+    let (mut link, mut times) = (zones(0), DutyTimes::default());
     let [check, sign] =
         [(); 2].map(|()| Duty::new(ChannelName::of_first_node(0), 967).assign(&mut link, &mut times));
     assert_ne!(check, sign);
@@ -101,7 +90,7 @@ fn no_duty_is_overdue_while_its_holders_queue_explains_the_delay() {
 
 /// Every replica is there, and reports this queue if any.
 fn moved_as_time_passes(queue_ms: Option<u64>) -> [usize; 5] {
-    let (mut link, mut times) = (zones(5), DutyTimes::default());
+    let (mut link, mut times) = (zones(0), DutyTimes::default());
     link.now += FAR;
     let mut duties = assign(&mut link, &mut times, 500);
     let mut moved_after = |wait| {
@@ -150,6 +139,9 @@ fn a_replica_that_wakes_gets_no_duties_until_its_pongs_are_prompt() {
         link.peers.hear(0, &quorum::Answer::Echo, link.now);
         let id = super::super::peers::Peers::ping_id(link.now - Duration::from_millis(took_ms));
         link.peers.hear_pong(0, id, link.now);
+        // The others are as slow by their queues, so its round trip alone would not keep duties away.
+        let level = link.peers.round_trips()[0].unwrap();
+        (1..5).for_each(|replica| link.peers.set_queue(replica, level));
         shares_of_a_small_writer(&mut link)[0] == 0
     };
     let pongs = [(0, 900), (80, 500), (160, 200), (210, 20), (260, 20), (310, 200)];
