@@ -20,6 +20,8 @@ pub enum Inquiry {
     Outlook { run: u64, read: u64 },
     /// Whether any channel of the asker's has received an HTLC with one of these hashes.
     Incoming(Vec<HashPrefix>),
+    /// The hashes of the HTLCs that the asker's channels have received, in order from this one on.
+    Received { first: HashPrefix },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -27,6 +29,11 @@ pub enum Insight {
     Outlook(Box<Outlook>),
     /// For each hash.
     Incoming(Vec<bool>),
+    /// With the first that did not fit.
+    Received {
+        hashes: Vec<HashPrefix>,
+        next: Option<HashPrefix>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -173,7 +173,13 @@ impl Admission {
         let (htlcs, since) = (case.forwards.as_ref().unwrap_or(&offered), *case.since.get_or_insert(now));
         let cost_sat = match self.forwards.judge_step(now, since, htlcs, onward) {
             Verdict::Defended(cost_sat) => cost_sat,
-            // The node's own payments go on. Telling them apart takes a round, so it is done only now.
+            Verdict::Wait | Verdict::Refused(Undefended::FeeWallet { .. })
+                if case.forwards.is_none()
+                    && let Some(cost_sat) = self.forwards.cost_of_suspects(now, since, &offered, onward) =>
+            {
+                cost_sat
+            }
+            // Only the replicas can tell for sure that an offer is not the node's own.
             _ if case.forwards.is_none() => return Ok(Next::Ask(which_are_forwards(&offered))),
             Verdict::Wait => return Ok(Next::Wait),
             Verdict::Refused(cause) => return Err(self.forwards.refuse(now, cause)),

@@ -4,6 +4,7 @@
 //! writer adds what it has admitted since. That may count a forward twice, so it only ever makes one wait.
 
 mod grants;
+mod incoming;
 mod padding;
 
 use std::{collections::VecDeque, time::Duration};
@@ -12,7 +13,7 @@ use channel::{Commitment, Direction, Htlc};
 use policy::{Node, Prices, Undefended};
 use quorum::{Cover, Refusal, Time, prefix};
 
-use self::{grants::Grants, padding::Padding};
+use self::{grants::Grants, incoming::Incoming, padding::Padding};
 use super::{
     Error, Reply, Ticket,
     link::{self, Link},
@@ -63,6 +64,7 @@ struct Bookings {
 pub(super) struct Forwards {
     pub outlooks: Outlooks,
     pub padding: Padding,
+    pub incoming: Incoming,
     in_flight_sat: u64,
     saved: Bookings,
     promised: Bookings,
@@ -104,6 +106,21 @@ impl Forwards {
             Verdict::Defended(0)
         } else {
             self.judge(now, since, Direction::Offered, &new, onward)
+        }
+    }
+
+    /// The cost of a step's offers, if those that may be forwards are defended. The node's own payments go on.
+    pub fn cost_of_suspects(
+        &mut self,
+        now: Time,
+        since: Time,
+        offers: &[Htlc],
+        onward: Option<&Commitment>,
+    ) -> Option<u64> {
+        let suspects = self.incoming.suspects(now, offers);
+        match self.judge_step(now, since, &suspects, onward) {
+            Verdict::Defended(cost_sat) => Some(cost_sat),
+            Verdict::Wait | Verdict::Refused(_) => None,
         }
     }
 

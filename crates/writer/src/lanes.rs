@@ -217,6 +217,11 @@ impl Lanes {
     pub fn tick(&mut self, link: &mut Link) {
         self.tips.settle(link);
         self.admission.forwards.tick(link);
+        let in_flight = self.lanes.values().filter_map(|lane| match &lane.task {
+            Some(Task::Save { save, .. }) => Some(&save.update().step),
+            _ => None,
+        });
+        self.admission.forwards.incoming.tick(link, in_flight);
     }
 
     /// Asks what a writer has to keep asking, if that is due.
@@ -247,6 +252,7 @@ impl Lanes {
     pub fn change_epoch(&mut self, link: &mut Link, epoch: Option<Epoch>) {
         (self.epoch, self.tips) = (epoch, Tips::default());
         self.admission.change_epoch(link.now);
+        self.admission.forwards.incoming.forget(link);
         for channel in self.lanes.keys().copied().collect::<Vec<_>>() {
             self.end_task(link, channel);
             self.drive(link, channel);
@@ -278,10 +284,11 @@ impl Lanes {
         }
     }
 
-    fn shut(&mut self, channel: ChannelName) {
+    fn shut(&mut self, now: Time, channel: ChannelName) {
         self.clear_reads(channel, Horizon::Frozen, |_| true);
         for queued in self.lanes.get_mut(&channel).into_iter().flat_map(|lane| lane.queue.drain(..)) {
             self.quota.give_back(channel);
+            self.admission.forwards.incoming.note_shut_out(now, &queued.step);
             self.shut_out.push((queued.ticket, channel, queued.step, queued.since));
         }
     }
@@ -315,6 +322,7 @@ impl Lanes {
         purpose: Purpose,
     ) {
         self.attempts += 1;
+        self.admission.forwards.incoming.note(&update.step);
         let (channel, stamp) = (update.channel, Stamp { epoch, attempt: self.attempts });
         let for_caller = matches!(purpose, Purpose::NewStep | Purpose::Repeat);
         let first = self.lanes.get_mut(&channel).and_then(|lane| lane.queue.front_mut());

@@ -12,6 +12,7 @@ pub(super) enum Owner {
     Query,
     Errand,
     Vouching,
+    Incoming,
 }
 
 #[derive(Default)]

@@ -18,6 +18,8 @@ use crate::{
 /// The closed channels in one outlook, and their hashes. Either takes about 100 µs.
 const CLOSED_PER_PAGE: usize = 256;
 const HASHES_PER_PAGE: usize = 4096;
+/// Updates wait while the writer takes a page in, which is about 0.1 ms for this many.
+const RECEIVED_PER_PAGE: usize = 512;
 /// The watcher reports several times a second, so after this long it is stuck, and may have missed a close.
 pub(crate) const COVER_LASTS: Duration = Duration::from_secs(3);
 /// How long ago a replica that has missed nothing last made sure of that. The writer allows for as much.
@@ -164,7 +166,12 @@ pub(crate) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
             Answer::Refused(quorum::Refusal::BadRequest(why))
         }
         // A saved HTLC is on a majority, but only of disks that are current.
-        Inquiry::Incoming(_) if !core.trusted.every_channel() => Answer::Doubted,
+        Inquiry::Incoming(_) | Inquiry::Received { .. } if !core.trusted.every_channel() => Answer::Doubted,
+        Inquiry::Received { first } => {
+            let mut all = core.hashes.received_from(reply.node, first);
+            let hashes = all.by_ref().take(RECEIVED_PER_PAGE).collect();
+            Answer::Insight(Insight::Received { hashes, next: all.next() })
+        }
         Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
             hashes.iter().map(|hash| core.hashes.is_received(reply.node, *hash)).collect(),
         )),

@@ -67,7 +67,11 @@ impl Hashes {
     }
 
     pub fn is_received(&self, node: NodeId, hash: HashPrefix) -> bool {
-        self.received.has_prefix(hash, node)
+        self.received_from(node, hash).next() == Some(hash)
+    }
+
+    pub fn received_from(&self, node: NodeId, first: HashPrefix) -> impl Iterator<Item = HashPrefix> {
+        self.received.prefixes(node, first)
     }
 
     pub fn has_preimage(&self, node: NodeId, hash: &PaymentHash) -> bool {

@@ -20,7 +20,7 @@ use crate::{
 impl Lanes {
     pub(super) fn called(&mut self, link: &mut Link, channel: ChannelName, epoch: Epoch, ending: Ending) {
         match (ending, self.end_task(link, channel)) {
-            (Ending::Sealed, _) => self.shut(channel),
+            (Ending::Sealed, _) => self.shut(link.now, channel),
             // A store has returned with more than the read showed.
             (Ending::Refused(Refusal::Invalid(_)), Some(Task::Veto(_))) => self.tips.forget(channel),
             (Ending::Refused(refusal), _) => {
@@ -125,7 +125,7 @@ impl Lanes {
                 self.admission.found_sealed(link.now, channel);
                 self.admission.forget(link.now, channel);
                 self.tips.forget(channel);
-                self.shut(channel);
+                self.shut(link.now, channel);
             }
         }
     }

@@ -8,14 +8,14 @@ use smallvec::SmallVec;
 
 /// What follows a hash's prefix. Without it, a node could have every search find thousands of channels in vain.
 type Rest = [u64; 3];
-type Entry = (HashPrefix, NodeId, Rest, ChannelId);
+type Entry = (NodeId, HashPrefix, Rest, ChannelId);
 
 fn split(hash: &PaymentHash) -> (HashPrefix, Rest) {
     (prefix(hash), [1, 2, 3].map(|word| u64::from_le_bytes(hash.0.as_chunks().0[word])))
 }
 
 fn entry((start, rest): (HashPrefix, Rest), name: ChannelName) -> Entry {
-    (start, name.node, rest, name.id)
+    (name.node, start, rest, name.id)
 }
 
 #[derive(Default)]
@@ -25,12 +25,16 @@ impl HashIndex {
     /// Those of one node, from this one on.
     pub fn channels(&self, hash: &PaymentHash, from: ChannelName) -> impl Iterator<Item = ChannelName> {
         let [first, last] = [from, *from.node.channels().end()].map(|name| entry(split(hash), name));
-        self.0.range(first..=last).map(|(_, node, _, id)| node.channel(*id))
+        self.0.range(first..=last).map(|(node, _, _, id)| node.channel(*id))
     }
 
-    pub fn has_prefix(&self, start: HashPrefix, node: NodeId) -> bool {
-        let next = self.0.range((start, node, [0; 3], ChannelId(0))..).next();
-        next.is_some_and(|found| (found.0, found.1) == (start, node))
+    /// One node's, in order and each once. Thousands of its channels may share one.
+    pub fn prefixes(&self, node: NodeId, first: HashPrefix) -> impl Iterator<Item = HashPrefix> {
+        let from = move |start| {
+            let next = self.0.range((node, start, [0; 3], ChannelId(0))..).next();
+            next.filter(|found| found.0 == node).map(|found| found.1)
+        };
+        std::iter::successors(from(first), move |last| from(last.checked_add(1)?))
     }
 
     pub fn has(&self, hash: &PaymentHash, id: ChannelName) -> bool {
