@@ -1,6 +1,9 @@
 //! The machine, behind the one lock that orders its writes.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, Weak},
+    time::Instant,
+};
 
 use consensus::{Action, Effects, Job, Outcome, Replica};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -40,7 +43,8 @@ struct Shared {
     dispatcher: Arc<Dispatcher>,
     /// Replaced whenever a peer names its settings.
     signer: RwLock<Arc<Signer>>,
-    history: HistoryReader,
+    /// It keeps the data folder locked, which a handle that outlives the replica must not.
+    history: Weak<HistoryReader>,
     timings: Timings,
     started: Instant,
 }
@@ -52,7 +56,7 @@ impl Handle {
         flusher: Flusher<Action>,
         dispatcher: Arc<Dispatcher>,
         signer: Arc<Signer>,
-        history: HistoryReader,
+        history: Weak<HistoryReader>,
         timings: Timings,
     ) -> Self {
         let running = Mutex::new(Some((machine, flusher)));
@@ -127,7 +131,7 @@ impl Handle {
 
     /// Takes neither the machine's lock nor a socket's.
     pub(crate) fn run(&self, job: Job) -> Finished {
-        job.run(&self.signer(), &self.0.history)
+        self.0.history.upgrade().map_or((None, None), |history| job.run(&self.signer(), &*history))
     }
 
     /// Returns the job's answer, to be sent.

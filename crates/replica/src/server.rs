@@ -105,6 +105,7 @@ pub struct Server {
     event_loops: Option<[EventLoop; 2]>,
     watcher: Option<Watcher>,
     _workers: Workers,
+    _history: Arc<store::HistoryReader>,
     _metrics: Option<wire::monitoring::Endpoint>,
 }
 
@@ -159,7 +160,8 @@ impl Server {
         machine.set_limits(config.cluster.limits);
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
-        let replica = Handle::new(machine, flusher, dispatcher, signer, history.clone(), timings);
+        let for_jobs = Arc::new(history.clone());
+        let replica = Handle::new(machine, flusher, dispatcher, signer, Arc::downgrade(&for_jobs), timings);
         marks
             .map(|marks| marker::start((config.clone(), marks), mark_requests, replica.clone()))
             .transpose()?;
@@ -212,6 +214,7 @@ impl Server {
             event_loops: Some([peers, io]),
             watcher,
             _workers: workers,
+            _history: for_jobs,
             _metrics: metrics,
         })
     }

@@ -13,7 +13,7 @@ from faults.rig.waiting import PATIENCE, until
 READ, PROVE, TIP, VERDICT = 9, 33, 14, 32
 CURRENT, NOT_OURS = 0, 1
 # With no birth, node or epoch, and with all three.
-CLIENTS_HEAD, REPLICAS_HEAD = 63, 99
+CLIENTS_HEAD, REPLICAS_HEAD = 67, 103
 
 
 def ask(cluster: Cluster, replica: int, request: bytes) -> bytes:
@@ -29,6 +29,8 @@ def ask(cluster: Cluster, replica: int, request: bytes) -> bytes:
         with link.makefile("rb") as answers:
             _seat, greeting = struct.unpack("<BH", answers.read(3))
             answers.read(greeting)
+            (revocations,) = struct.unpack("<I", answers.read(4))
+            answers.read(revocations)
             # A batch has its head in a frame of its own.
             answer = b""
             while len(answer) <= REPLICAS_HEAD:

@@ -46,9 +46,15 @@ def test_a_cheat_is_punished_after_three_reboots_with_no_witness(
     require(cluster.offers_claim(theirs, PATIENCE), f"no penalty, with replicas {cluster.running()} running")
 
 
-def test_a_blackout_ends_unaided_once_a_slow_witness_answers(cluster: Cluster) -> None:
+@pytest.mark.parametrize("has_hung_mark", [False, True])
+def test_a_blackout_ends_unaided_once_a_slow_witness_answers(cluster: Cluster, has_hung_mark: bool) -> None:
     channel = Channel(cluster)
     cluster.kill(*ALL, power_cut=True)
+    if has_hung_mark:
+        # The thread that reads it outlives the first start.
+        (mark,) = cluster.marks.rglob("*0")
+        mark.unlink()
+        os.mkfifo(mark)
     (file,) = cluster.durable_witness(0).iterdir()
     real, pipe = file.rename(cluster.folder / "real"), cluster.folder / "pipe"
     os.mkfifo(pipe)
