@@ -1,9 +1,9 @@
 //! Answers an operator who asks what is owed, or what a span of blocks has brought. No decision rests on it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use channel::ChannelName;
-use quorum::{Answer, Channel, ClaimsPage, StoriesPage, StoryCursor, StoryQuery};
+use channel::{ChannelId, ChannelName, NodeId};
+use quorum::{Answer, Channel, ClaimsPage, StoriesPage, Story, StoryCursor, StoryQuery};
 
 use crate::{Action, Notice, Replica, core::Core, job::ReplyTo};
 
@@ -18,16 +18,36 @@ pub enum Question {
     Stories { first: u32, last: u32, from: ChannelName },
 }
 
-/// The tombstones by the blocks that their stories name, so that a period costs no more than it holds.
+/// The tombstones by the weeks that their stories name, so that a period costs little more than it holds.
+///
+/// Most stories fit in one week, which goes by its first block. A sorted list of ids takes a fifth of a set's memory.
 #[derive(Default)]
-pub(crate) struct Graveyard(BTreeSet<(u32, ChannelName)>);
+pub(crate) struct Graveyard(BTreeMap<(u32, NodeId), Vec<ChannelId>>);
+
+fn week_of(height: u32) -> u32 {
+    height - height % 1_008
+}
 
 impl Graveyard {
     /// A fuller story may later name other blocks. An entry too many only costs an answer some bytes.
     pub fn add(&mut self, tombstone: &Channel) {
-        if let Some(story) = tombstone.story.unpack() {
-            self.0.extend(story.heights().map(|height| (height, tombstone.id)));
+        let Some(story) = tombstone.story.unpack() else { return };
+        for height in story.heights() {
+            let ids = self.0.entry((week_of(height), tombstone.id.node)).or_default();
+            if let Err(place) = ids.binary_search(&tombstone.id.id) {
+                if ids.len() == ids.capacity() {
+                    ids.reserve_exact(ids.len() / 8 + 1);
+                }
+                ids.insert(place, tombstone.id.id);
+            }
         }
+    }
+
+    fn entries_from(&self, from: (u32, ChannelName)) -> impl Iterator<Item = (u32, ChannelName)> {
+        self.0.range((from.0, from.1.node)..).flat_map(move |(&(week, node), ids)| {
+            let first = ids.partition_point(|id| (week, node.channel(*id)) < from);
+            ids[first..].iter().map(move |id| (week, node.channel(*id)))
+        })
     }
 }
 
@@ -40,20 +60,22 @@ pub(crate) fn stories(core: &mut Core, reply: ReplyTo, StoryQuery { first, last,
         StoryCursor::Unburied(from) => {
             return ask_watcher(core, reply, Question::Stories { first, last, from });
         }
-        StoryCursor::Buried(height, channel) => (height, channel),
+        StoryCursor::Buried(height, channel) => (week_of(height), channel),
     };
-    let mut entries = core.census.graveyard.0.range(from..).take_while(|(height, _)| *height <= last);
+    let mut entries = core.census.graveyard.entries_from(from).take_while(|(height, _)| *height <= last);
     let (mut stories, mut bytes) = (Vec::new(), 0);
     let next = entries.find(|(_, id)| {
         let is_full = bytes >= StoriesPage::BYTES;
         if !is_full {
             let story = core.record(*id).story.clone();
             bytes += size_of::<ChannelName>() + story.len();
-            stories.push((*id, story));
+            let is_named = |story: Story| story.heights().any(|height| (first..=last).contains(&height));
+            stories.extend(story.unpack().is_some_and(is_named).then_some((*id, story)));
         }
         is_full
     });
-    let next = next.map(|&(height, channel)| StoryCursor::Buried(height, channel));
+    let next = next.map(|(height, channel)| StoryCursor::Buried(height, channel));
+    drop(entries);
     answer_with_stories(core, reply, StoriesPage { stories, next, read_to: u32::MAX });
 }
 
