@@ -1,5 +1,6 @@
 """How either writer reaches the gateway."""
 
+import codecs
 from pathlib import Path
 
 import grpc
@@ -19,13 +20,21 @@ _OPTIONS = [
 ]
 
 
+def _read(path: Path) -> str:
+    """However a person has saved it on the way here."""
+    raw = path.read_bytes()
+    is_wide = raw.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    text = raw.decode("utf-16" if is_wide else "utf-8-sig", errors="replace")
+    return "".join(f"{line.strip()}\n" for line in text.splitlines())
+
+
 def options(bundle: Path) -> list[tuple[str, str | int]]:
     # Certificates name nodes, not hosts. An added node's bundle has the name that only its own gateway shows.
     own = bundle / "gateway-name"
-    name = own.read_text("utf-8-sig").strip() if own.exists() else "node.quorumwatch"
+    name = _read(own).strip() if own.exists() else "node.quorumwatch"
     return [("grpc.ssl_target_name_override", name), *_OPTIONS]
 
 
 def credentials(bundle: Path) -> grpc.ChannelCredentials:
-    identity = (bundle / "identity.pem").read_bytes()
-    return grpc.ssl_channel_credentials((bundle / "trusted.pem").read_bytes(), identity, identity)
+    identity = _read(bundle / "identity.pem").encode()
+    return grpc.ssl_channel_credentials(_read(bundle / "trusted.pem").encode(), identity, identity)

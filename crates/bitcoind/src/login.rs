@@ -38,10 +38,8 @@ impl Login {
             Self::PasswordFile { user, path } => Ok((user.clone(), read_line(path)?)),
             Self::Cookie(path) => {
                 let line = read_line(path)?;
-                let (user, password) = line
-                    .trim_end()
-                    .split_once(':')
-                    .ok_or_else(|| unreadable(path, "it is not USER:PASSWORD"))?;
+                let (user, password) =
+                    line.split_once(':').ok_or_else(|| unreadable(path, "it is not USER:PASSWORD"))?;
                 Ok((user.to_owned(), password.to_owned()))
             }
         }
@@ -54,7 +52,7 @@ fn read_line(path: &Path) -> Result<String, Error> {
         (text, _, false) => {
             let mut lines = text.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
             match (lines.next(), lines.next()) {
-                (only, None) => Ok(only.unwrap_or_default().to_owned()),
+                (only, None) => Ok(only.unwrap_or_default().trim_end().to_owned()),
                 _ => Err(unreadable(path, "it has more than one line")),
             }
         }
@@ -83,7 +81,7 @@ mod tests {
     fn a_password_is_the_one_line_that_is_not_blank() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let read = |text: &str| fs::write(&file, text).map(|()| read_line(file.path())).unwrap();
-        for text in ["a b", "a b\n  \n", "\u{feff}\r\na b\r\n\t\r\n"] {
+        for text in ["a b", "a b \t\n", "a b\n  \n", "\u{feff}\r\na b\r\n\t\r\n"] {
             assert_eq!(read(text).unwrap(), "a b");
         }
         assert!(read("old\nnew\n").unwrap_err().to_string().contains("more than one line"));

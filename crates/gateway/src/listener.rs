@@ -117,6 +117,8 @@ impl Door {
             ended = calls => debug!(%from, ?ended, "its calls ended"),
             _ = unseated => warn!(%from, "dropped a connection: the node has more than {MAX_CONNECTIONS}"),
             objection = distrusted => return Err(objection.into()),
+            // At once, or the new certificate would carry a thief's calls to the replicas until the next check.
+            () = self.credentials.has_left(peer.series) => return Err(LinkError::Revoked(peer.member)),
         }
         Ok(())
     }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, PathBuf},
     time::{Duration, Instant, SystemTime},
 };
@@ -191,10 +190,7 @@ impl Etcd {
     }
 
     fn connect(&self) -> Result<Client> {
-        let read = |name| {
-            let path = self.bundle.join(name);
-            fs::read(&path).with_context(|| path.display().to_string())
-        };
+        let read = |name| wire::PemFile::read(&self.bundle.join(name)).map(|pem| pem.text);
         let tls = ClientTlsConfig::new()
             .domain_name(SERVER_NAME)
             .ca_certificate(Certificate::from_pem(read(TRUSTED_FILE)?))

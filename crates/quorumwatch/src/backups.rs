@@ -74,7 +74,10 @@ pub fn fetch(url: &str, config: &ClientConfig, folder: &Path) -> anyhow::Result<
         let (draft, path) = (tempfile::NamedTempFile::new_in(folder)?, folder.join(name));
         shelf.download(name, draft.path()).with_context(cannot_read)?;
         draft.as_file().sync_all()?;
-        draft.persist_noclobber(&path).with_context(|| format!("cannot create {}", quoted(&path)))?;
+        draft
+            .persist_noclobber(&path)
+            .map_err(|failed| failed.error)
+            .with_context(|| format!("cannot create {}", quoted(&path)))?;
         Ok(path)
     };
     names.iter().map(download).collect()

@@ -11,11 +11,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyPair, KeyUsagePurpose, SanType,
 };
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use time::{Duration, OffsetDateTime};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Member, TRUSTED_FILE,
+    ClusterId, IDENTITY_FILE, Member, PemFile, TRUSTED_FILE,
     files::{ConfigError, InFile, create_private_folder, write_private},
     identity::{SERIES, read_subject},
     members,
@@ -49,7 +48,7 @@ pub fn revoke_certificates(dir: &Path, member: Member) -> Result<u64, ConfigErro
     let authority = Authority::under(dir);
     let revocations = authority.revocations()?;
     // By the clock, since this folder may be a backup that knows nothing of the last revocation.
-    let now = OffsetDateTime::now_utc().unix_timestamp().try_into().unwrap_or(0);
+    let now = (OffsetDateTime::now_utc().unix_timestamp_nanos() / 1000).try_into().unwrap_or(0);
     let series = revocations.least_series(member).saturating_add(1).max(now);
     revocations.learn([(member, series)]);
     revocations.save()?;
@@ -145,7 +144,7 @@ impl<'a> Authority<'a> {
         let (signing, revocations) = (Signing::load(&self.current)?, self.revocations()?);
         let mut trusted = String::new();
         for path in [&self.previous, &self.current, &self.next].into_iter().filter(|path| path.exists()) {
-            let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
+            let certificate = PemFile::read(path)?.certificate()?;
             trusted += &pem::encode(&pem::Pem::new("CERTIFICATE", certificate.to_vec()));
         }
         for member in members {
@@ -167,8 +166,8 @@ struct Signing {
 impl Signing {
     fn load(path: &Path) -> Result<Self, ConfigError> {
         crate::bundle::require_private(path)?;
-        let certificate = CertificateDer::from_pem_file(path).in_file(path)?;
-        let key = KeyPair::try_from(&PrivateKeyDer::from_pem_file(path).in_file(path)?).in_file(path)?;
+        let pem = PemFile::read(path)?;
+        let (certificate, key) = (pem.certificate()?, KeyPair::try_from(&pem.key()?).in_file(path)?);
         let cluster = read_subject(&certificate).in_file(path)?.cluster;
         Ok(Self { cluster, issuer: Issuer::from_ca_cert_der(&certificate, key).in_file(path)? })
     }

@@ -9,11 +9,10 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use channel::NodeId;
 use quorum::Role;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use x509_parser::extensions::GeneralName;
 
 use crate::{
-    NodeName, REPLICAS,
+    NodeName, PemFile, REPLICAS,
     authority::MEMBER_LIFETIME,
     files::{ConfigError, InFile},
 };
@@ -141,7 +140,7 @@ impl Identity {
     /// Reads the certificate that is in a bundle now.
     pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
         let path = bundle.join(IDENTITY_FILE);
-        Self::of(&CertificateDer::from_pem_file(&path).in_file(&path)?).in_file(&path)
+        Self::of(&PemFile::read(&path)?.certificate()?).in_file(&path)
     }
 
     /// Not the start of its validity, which is set far back.

@@ -1,8 +1,9 @@
 //! Mutual TLS 1.3 from a bundle's files.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -10,17 +11,17 @@ use rustls::{
     ClientConfig, CommonState, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    pki_types::{CertificateDer, UnixTime},
     server::{Acceptor, WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
     time_provider::TimeProvider,
     version::TLS13,
 };
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, sync::watch};
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
 use crate::{
-    ClusterId, IDENTITY_FILE, Identity, LinkError, Member, Newcomer, TRUSTED_FILE,
+    ClusterId, IDENTITY_FILE, Identity, LinkError, Member, Newcomer, PemFile, TRUSTED_FILE,
     files::{ConfigError, InFile},
 };
 
@@ -31,6 +32,9 @@ const _: () = assert!(ALPN[ALPN.len() - 1] == b'0' + WIRE_VERSION);
 
 /// The certificates of one renewal end within this of each other.
 const ISSUED_TOGETHER: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// By bundle, the series that this process last took up for a handshake, whichever part of it made that one.
+static SERIES_IN_USE: LazyLock<watch::Sender<BTreeMap<PathBuf, u64>>> = LazyLock::new(Default::default);
 
 /// A member's key and trusted authorities. Each handshake reads the files afresh, so renewed certificates
 /// need no restart.
@@ -115,6 +119,11 @@ impl Credentials {
         self.read(verify).await.ok()?.err()
     }
 
+    /// Returns once this process begins a handshake with a certificate that revokes those of `series`.
+    pub async fn has_left(&self, series: u64) {
+        _ = SERIES_IN_USE.subscribe().wait_for(|all| all.get(&self.bundle) > Some(&series)).await;
+    }
+
     /// Keeps a slow disk from holding up the thread that serves the other connections.
     async fn read<T: Send + 'static>(
         &self,
@@ -178,11 +187,8 @@ fn verifier(bundle: &Path) -> Result<Arc<dyn ClientCertVerifier>, ConfigError> {
 
 fn roots(bundle: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
     let (path, mut roots) = (bundle.join(TRUSTED_FILE), RootCertStore::empty());
-    for certificate in CertificateDer::pem_file_iter(&path).in_file(&path)? {
-        roots.add(certificate.in_file(&path)?).in_file(&path)?;
-    }
-    if roots.is_empty() {
-        return Err(ConfigError::new(&path, "holds no certificate"));
+    for certificate in PemFile::read(&path)?.certificates()? {
+        roots.add(certificate).in_file(&path)?;
     }
     Ok(Arc::new(roots))
 }
@@ -190,18 +196,16 @@ fn roots(bundle: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
 /// Another member's files may have been copied here by mistake. A process must never speak in that name.
 fn own_key(bundle: &Path, member: Member) -> Result<Arc<SingleCertAndKey>, ConfigError> {
     let path = bundle.join(IDENTITY_FILE);
-    // One read, so that a renewal cannot fall between the certificate and its key.
-    let pem = std::fs::read(&path).in_file(&path)?;
-    let certificate = CertificateDer::from_pem_slice(&pem).in_file(&path)?;
-    let named = Identity::of(&certificate).in_file(&path)?.member;
+    let pem = PemFile::read(&path)?;
+    let certificate = pem.certificate()?;
+    let Identity { member: named, series, .. } = Identity::of(&certificate).in_file(&path)?;
     if named != member {
         return Err(ConfigError::new(
             &path,
             format!("is {named}'s, and this is {member}; copy the right file here"),
         ));
     }
-    // The parser's message could quote the key.
-    let key =
-        PrivateKeyDer::from_pem_slice(&pem).map_err(|_| ConfigError::new(&path, "holds no readable key"))?;
+    let key = pem.key()?;
+    SERIES_IN_USE.send_if_modified(|all| all.insert(bundle.to_owned(), series) != Some(series));
     Ok(Arc::new(CertifiedKey::from_der(vec![certificate], key, &provider()).in_file(&path)?.into()))
 }

@@ -3,7 +3,7 @@
 import json
 import shutil
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -109,3 +109,56 @@ def test_a_thief_who_is_connected_as_a_node_is_cut_off_and_the_channels_go_on(cl
     channel.update(1_000_000)
     with quorumwatch.connect(node.gateway_address, stolen) as connection, pytest.raises(quorumwatch.Error):
         quorumwatch.Writer(connection, 2).read(channel.id)
+
+
+def test_a_thief_who_waits_at_the_nodes_gateway_gains_nothing_from_its_new_certificate(
+    cluster: Cluster,
+) -> None:
+    channel, stolen = Channel(cluster), steal(cluster, "node")
+    connection = cluster.cleanup.enter_context(quorumwatch.connect(cluster.gateway_address, stolen))
+    thief = quorumwatch.Writer(connection, 0.3)
+    until(thief.new_channel, "the thief's connection")
+    offline = cluster.folder / "offline"
+    for member in ("authority", "operator", "node"):
+        shutil.copytree(cluster.bundle(member), offline / member)
+    must(offline, "certificates", "revoke", "node", "--yes")
+
+    def is_shut_out() -> bool:
+        with suppress(quorumwatch.Error):
+            thief.close(channel.id)
+        return "Revoked" in cluster.log("gateway")
+
+    assert not is_shut_out()
+    (offline / "node/identity.pem").replace(cluster.bundle("node") / "identity.pem")
+    until(is_shut_out, "the gateway to hang up")
+    with quorumwatch.connect(cluster.gateway_address, cluster.bundle("node")) as renewed:
+        cluster.writer = quorumwatch.Writer(renewed)
+        channel.update(1_000_000)
+    assert json.loads(cluster.must("channel", "list", "--json"))["phase"] == "open"
+
+
+def test_a_revocation_from_a_backup_of_the_folder_ends_the_newest_certificate_too(cluster: Cluster) -> None:
+    must(cluster.folder, "certificates", "add", "alice")
+    copies = [cluster.folder / f"backup{number}" for number in range(4)]
+    for folder in copies:
+        for member in ("authority", "operator", "alice"):
+            shutil.copytree(cluster.bundle(member), folder / member)
+    for folder in copies:
+        must(folder, "certificates", "revoke", "alice")
+    assert [refusals(folder / "alice") for folder in copies] == [5, 5, 5, 0]
+
+
+def test_a_certificate_is_read_however_it_was_saved_and_its_key_is_never_quoted(cluster: Cluster) -> None:
+    texts = {path: path.read_text() for path in cluster.bundle("node").glob("*.pem")}
+    for encoding, line_end in [("utf-8-sig", "\r\n"), ("utf-16", "\r\n"), ("utf-8", " \t\n")]:
+        for path, text in texts.items():
+            path.write_bytes(text.strip().replace("\n", line_end).encode(encoding))
+        cluster.restart_gateway()
+
+    for name in ("operator/identity.pem", "authority/current.pem"):
+        path = cluster.folder / name
+        # As `echo $PEM` leaves it.
+        path.write_text(" ".join(path.read_text().split()) + "\n")
+    for done in (cluster.command("claims"), run(cluster.folder, "certificates", "renew")):
+        assert done.returncode == 1
+        assert done.stderr.endswith(".pem: holds no readable certificate\n")

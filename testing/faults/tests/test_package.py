@@ -45,6 +45,9 @@ def test_the_packaged_programs_save_an_update_and_punish_a_cheat(
     command = re.findall(r"^ExecStart=(.*)", unit, re.MULTILINE)[0].split()
 
     class Installed(rig.Cluster):
+        def spawn(self, name: str, *arguments: str | Path, program: str = "") -> subprocess.Popen[bytes]:
+            return super().spawn(name, *arguments, program=program or rig.PROGRAM)
+
         def start(self, *replicas: int) -> None:
             for name in (f"replica{replica}" for replica in replicas):
                 (root / "etc/quorumwatch" / name).symlink_to(self.bundle(name))

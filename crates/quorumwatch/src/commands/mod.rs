@@ -76,7 +76,7 @@ pub enum Command {
     Recover(recover::Args),
     /// Read a node's values from stopped stores, for a recovery
     ExportValues(export_values::Args),
-    /// Renew certificates, or replace their authority
+    /// Add, revoke or renew certificates, or replace their authority
     Certificates(certificates::Args),
     /// Serve a simulated chain over Bitcoin Core's JSON-RPC
     Chain(chain::Args),
