@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use rustls::{
@@ -33,8 +33,17 @@ const _: () = assert!(ALPN[ALPN.len() - 1] == b'0' + WIRE_VERSION);
 /// The certificates of one renewal end within this of each other.
 const ISSUED_TOGETHER: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// By bundle, the series that this process last took up for a handshake, whichever part of it made that one.
-static SERIES_IN_USE: LazyLock<watch::Sender<BTreeMap<PathBuf, u64>>> = LazyLock::new(Default::default);
+/// A writer gives its calls up half a second after it has lost the replicas. Those that a revoked caller left with a
+/// gateway must not go out under the new certificate.
+const PAUSE_BETWEEN_SERIES: Duration = Duration::from_secs(3);
+
+/// By bundle, what this process last took up for a handshake, whichever part of it made that one.
+static IN_USE: LazyLock<watch::Sender<BTreeMap<PathBuf, InUse>>> = LazyLock::new(Default::default);
+
+struct InUse {
+    series: u64,
+    dials_from: Instant,
+}
 
 /// A member's key and trusted authorities. Each handshake reads the files afresh, so renewed certificates
 /// need no restart.
@@ -66,7 +75,12 @@ impl Credentials {
 
     pub async fn client_config(&self) -> Result<ClientConfig, ConfigError> {
         let member = self.member;
-        self.read(move |bundle| client_config(bundle, member)).await
+        let config = self.read(move |bundle| client_config(bundle, member)).await?;
+        if IN_USE.borrow().get(&self.bundle).is_some_and(|it| Instant::now() < it.dials_from) {
+            let cause = "it is new, and is used once the calls from before the revocation have ended";
+            return Err(ConfigError::new(&self.bundle.join(IDENTITY_FILE), cause));
+        }
+        Ok(config)
     }
 
     /// Admits only holders of a certificate from a trusted authority.
@@ -121,7 +135,10 @@ impl Credentials {
 
     /// Returns once this process begins a handshake with a certificate that revokes those of `series`.
     pub async fn has_left(&self, series: u64) {
-        _ = SERIES_IN_USE.subscribe().wait_for(|all| all.get(&self.bundle) > Some(&series)).await;
+        _ = IN_USE
+            .subscribe()
+            .wait_for(|all| all.get(&self.bundle).is_some_and(|it| it.series > series))
+            .await;
     }
 
     /// Keeps a slow disk from holding up the thread that serves the other connections.
@@ -206,6 +223,18 @@ fn own_key(bundle: &Path, member: Member) -> Result<Arc<SingleCertAndKey>, Confi
         ));
     }
     let key = pem.key()?;
-    SERIES_IN_USE.send_if_modified(|all| all.insert(bundle.to_owned(), series) != Some(series));
+    take_up(bundle, series);
     Ok(Arc::new(CertifiedKey::from_der(vec![certificate], key, &provider()).in_file(&path)?.into()))
+}
+
+fn take_up(bundle: &Path, series: u64) {
+    IN_USE.send_if_modified(|all| {
+        let pause = match all.get(bundle) {
+            Some(earlier) if earlier.series == series => return false,
+            Some(_) => PAUSE_BETWEEN_SERIES,
+            None => Duration::ZERO,
+        };
+        all.insert(bundle.to_owned(), InUse { series, dials_from: Instant::now() + pause });
+        true
+    });
 }

@@ -133,6 +133,7 @@ def test_a_thief_who_waits_at_the_nodes_gateway_gains_nothing_from_its_new_certi
     until(is_shut_out, "the gateway to hang up")
     with quorumwatch.connect(cluster.gateway_address, cluster.bundle("node")) as renewed:
         cluster.writer = quorumwatch.Writer(renewed)
+        until(lambda: cluster.writer.read(channel.id), "the gateway to reach a majority")
         channel.update(1_000_000)
     assert json.loads(cluster.must("channel", "list", "--json"))["phase"] == "open"
 
