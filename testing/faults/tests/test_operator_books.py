@@ -172,7 +172,8 @@ def test_claims_say_what_holds_them_up(cleanup: ExitStack) -> None:
     def states() -> list[tuple[str, bool]]:
         return sorted((line["state"], line["txid"] is not None) for line in read(cluster, "claims"))
 
-    cluster = Cluster(cleanup, coins=[250_000])
+    # A larger coin would be split for these channels.
+    cluster = Cluster(cleanup, coins=[150_000])
     add_operators(cluster)
     ordered, small = [Channel(cluster) for _ in range(3)], Channel(cluster, 1_000_000, 1_000)
     rivalled = Channel(cluster)
