@@ -1,53 +1,73 @@
 //! B's channels from before the guard, beside those that the cluster has finished with.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use ldk_rig::{chain, closes, payments, world::World};
-use lightning::{
-    events::{Event, bump_transaction::BumpTransactionEvent},
-    sign::KeysManager,
+use bitcoin::Transaction;
+use ldk_rig::{
+    chain, closes, scene,
+    world::{PATIENCE, World},
 };
+use lightning::sign::{KeysManager, SpendableOutputDescriptor::DelayedPaymentOutput};
+use quorumwatch_ldk::Guard;
 
 const SAT: u64 = 1_000_000;
 
-/// B is told to close just as it has a new commitment, and is killed as soon as it has signed one.
-pub fn closing_at_a_new_commitment(mut stock: World<KeysManager>) -> Result<()> {
-    let path = stock.open_path()?;
+/// B is told to close just as it has a new commitment, and is killed as soon as it has signed one. That is the new one
+/// if the store has it, and else the one before.
+pub fn closing_at_a_new_commitment(mut stock: World<KeysManager>, is_saved: bool) -> Result<()> {
+    let bc = stock.open_path()?.bc;
     let world = &mut stock.move_in()?;
-    payments::send_to_b(world, &path.ab, SAT)?;
-    while !world.b().has_mail() {
-        world.turn_of_a_and_c()?;
+    world.pay_c(&bc, SAT * 3 / 2)?;
+    world.pay_from_c(&bc, SAT)?;
+    world.turn_of_a_and_c()?;
+    world.b.as_mut().context("B is off")?.read_mail()?;
+    ensure!(world.b().channel(bc.id)?.pending_inbound_htlcs.len() == 1, "B has not read the payment");
+    if is_saved {
+        world.commit_b()?;
     }
     world.books.expects_closes = true;
-    let b = world.b.as_mut().context("B is off")?;
-    b.read_mail()?;
-    closes::force_close(b, &path.ab)?;
-    let mut events = b.take_events();
-    let commitment = loop {
-        let signed = events.into_iter().find_map(|event| match event {
-            Event::BumpTransaction(BumpTransactionEvent::ChannelClose { commitment_tx, .. }) => {
-                Some(commitment_tx)
-            }
-            _ => None,
-        });
-        if let Some(commitment) = signed {
-            break commitment;
-        }
-        events = b.handle()?;
-        b.monitors.rebroadcast_pending_claims();
-    };
+    closes::force_close(world.b(), &bc)?;
+    let commitment = signed_commitment(world)?;
     let image = world.crash_b();
+    let values = Vec::from_iter(commitment.output.iter().map(|output| output.value.to_sat()));
+    ensure!(values.contains(&SAT) == is_saved, "B has signed a commitment with the outputs {values:?}");
     chain::broadcast(world.cluster.chain(), &commitment)?;
     world.mine(1)?;
+    world.b_identity.syncs_first = true;
     world.start_b(image)?;
 
-    // B has not claimed the payment, so only the HTLC shows whether the standby knows this commitment.
-    let monitor = world.b().monitors.get_monitor(path.ab.id).ok().context("B has lost the monitor")?;
+    // B has not claimed the payment, so only the HTLC tells the two commitments' balances apart.
+    let monitor = world.b().monitors.get_monitor(bc.id).ok().context("B has lost the monitor")?;
     let balances = format!("{:?}", monitor.get_claimable_balances());
-    ensure!(balances.contains(&format!("amount_satoshis: {SAT}")), "the standby knows only of {balances}");
-    println!("An adopted channel closed just after an update, and the standby knew the commitment.");
+    drop(monitor);
+    let has_htlc = balances.contains(&format!("amount_satoshis: {SAT},"));
+    ensure!(has_htlc == is_saved, "the standby knows of {balances}");
+    world.mine(200)?;
+    let balance = (commitment.compute_txid(), values.into_iter().max());
+    world.run_until("B's balance", |world| {
+        world.books.outputs_of_b.iter().any(|(_, output)| {
+            matches!(output, DelayedPaymentOutput(ours)
+                if (ours.outpoint.txid, Some(ours.output.value.to_sat())) == balance)
+        })
+    })?;
+    let when = if is_saved { "after" } else { "before" };
+    println!("An adopted channel closed just {when} an update was saved, and the standby got its balance.");
     Ok(())
+}
+
+/// LDK asks for a fee bump only if the commitment has an HTLC, and otherwise broadcasts it.
+fn signed_commitment(world: &mut World<Guard>) -> Result<Transaction> {
+    let (b, started) = (world.b.as_mut().context("B is off")?, Instant::now());
+    let mut events = b.take_events();
+    loop {
+        if let Some(commitment) = events.into_iter().find_map(scene::commitment_of).or(b.send()?.pop()) {
+            return Ok(commitment);
+        }
+        ensure!(started.elapsed() < PATIENCE, "B withholds its commitment");
+        events = b.handle()?;
+        b.monitors.rebroadcast_pending_claims();
+    }
 }
 
 /// The node would hand LDK's sweeper outputs that it has no key for, and that would stop every other sweep.

@@ -28,8 +28,10 @@ pub enum Check {
 
     /// C asks for B's last signature again, and revokes meanwhile
     RetriedSignature,
-    /// B closes an adopted channel just after an update, and is killed
+    /// B closes an adopted channel just after an update is saved, and is killed
     AdoptedClose,
+    /// The same just before it is saved
+    AdoptedCloseUnsaved,
     /// C repeats a fulfil as A reconnects, and a standby takes over
     RepeatedFulfil,
     /// The same fulfil, through the guard's handler
@@ -65,7 +67,8 @@ pub fn run(cluster: &Arc<Cluster>, check: Check, verbose: bool) -> Result<()> {
         Check::RetriedSecret => retries::for_a_secret(&mut guarded()?),
 
         Check::RetriedSignature => retries::for_a_signature(&mut guarded()?),
-        Check::AdoptedClose => adopted::closing_at_a_new_commitment(stock()?),
+        Check::AdoptedClose => adopted::closing_at_a_new_commitment(stock()?, true),
+        Check::AdoptedCloseUnsaved => adopted::closing_at_a_new_commitment(stock()?, false),
         Check::AdoptedBesidePruned => adopted::beside_a_pruned_channel(stock()?),
         Check::RepeatedFulfil => races::repeated_fulfil_and_takeover(&mut guarded()?),
         Check::RepeatedFulfilHandled => races::repeated_fulfil_through_the_handler(&mut guarded()?),
