@@ -84,3 +84,56 @@ fn an_htlc_that_is_on_its_way_when_the_listing_begins_is_not_forwarded() {
     world.result(receiving).unwrap();
     assert!(is_short(world.offer(onward, 0..1)));
 }
+
+#[test]
+fn an_htlc_that_an_earlier_writer_left_on_a_minority_is_not_forwarded_once_it_is_repeated() {
+    let mut world = small_world();
+    let incoming = world.open();
+    let step = world.step_carrying(incoming, &[world.htlc(Received, 0, 100_000, 40)]);
+    world.connected = vec![3, 4];
+    world.submit(Operation::Update { channel: incoming, step: step.clone() });
+    world.deliver(usize::MAX);
+    world.connected = vec![0, 1, 2];
+    world.new_writer();
+    let onward = make_short(&mut world);
+    world.connected = vec![0, 1, 2, 3, 4];
+    world.wait(5000);
+    world.run(Operation::Update { channel: incoming, step }).unwrap();
+    assert!(is_short(world.offer(onward, 0..1)));
+}
+
+/// The listing's majority has one replica that saw it.
+#[test]
+fn an_htlc_that_two_replicas_missed_is_not_forwarded() {
+    let mut world = small_world();
+    let incoming = world.open();
+    world.connected = vec![2, 3, 4];
+    world.receive(incoming, 0..1);
+    world.connected = vec![0, 1, 2];
+    world.new_writer();
+    let onward = make_short(&mut world);
+    assert!(is_short(world.offer(onward, 0..1)));
+}
+
+#[test]
+fn an_htlc_that_came_while_no_listing_was_kept_is_not_forwarded() {
+    let mut world = small_world();
+    let (incoming, onward) = (world.open(), make_short(&mut world));
+    world.wait(61_000);
+    world.receive(incoming, 0..1);
+    for _ in 0..2 {
+        assert!(is_short(world.offer(onward, 0..1)));
+        world.wait(1000);
+    }
+}
+
+#[test]
+fn a_forward_does_not_ride_with_own_payments_or_leave_a_closed_channel() {
+    let mut world = small_world();
+    let (incoming, onward) = (world.open(), make_short(&mut world));
+    world.receive(incoming, 2..3);
+    assert!(is_short(world.offer(onward, 0..5)));
+    world.close(&[incoming], 6);
+    world.wait(1000);
+    assert_eq!(world.offer(onward, 2..3), Some(policy::Undefended::IncomingClosed));
+}
