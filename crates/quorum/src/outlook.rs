@@ -7,6 +7,8 @@ use channel::{ChannelName, DUST_SAT, Direction, Htlc, NodeId, PaymentHash};
 use policy::{HtlcBatch, Prices};
 use smallvec::SmallVec;
 
+use crate::Epoch;
+
 /// The start of a payment hash. A payer who makes two collide gains no more than by using one hash twice.
 pub type HashPrefix = u64;
 
@@ -21,7 +23,7 @@ pub enum Inquiry {
     /// Whether any channel of the asker's has received an HTLC with one of these hashes.
     Incoming(Vec<HashPrefix>),
     /// The hashes of the HTLCs that the asker's channels have received, in order from this one on.
-    Received { first: HashPrefix },
+    Received { epoch: Epoch, first: HashPrefix },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -221,7 +221,9 @@ impl Lanes {
             Some(Task::Save { save, .. }) => Some(&save.update().step),
             _ => None,
         });
-        self.admission.forwards.incoming.tick(link, in_flight);
+        if let Some(epoch) = self.epoch {
+            self.admission.forwards.incoming.tick(link, epoch, in_flight);
+        }
     }
 
     /// Asks what a writer has to keep asking, if that is due.

@@ -1,7 +1,7 @@
 //! A short fee wallet costs the node's own payments no round, and still lets no forward pass for one.
 
-use channel::ChannelName;
 use channel::Direction::{Offered, Received};
+use channel::{ChannelName, NodeId};
 use quorum::{Body, Inquiry, Message, Request};
 use writer::Operation;
 
@@ -136,4 +136,23 @@ fn a_forward_does_not_ride_with_own_payments_or_leave_a_closed_channel() {
     world.close(&[incoming], 6);
     world.wait(1000);
     assert_eq!(world.offer(onward, 2..3), Some(policy::Undefended::IncomingClosed));
+}
+
+/// Or an earlier writer's step could reach two of them after their page, and be saved without being listed.
+#[test]
+fn a_replica_lists_nothing_until_it_has_promised_the_writers_epoch() {
+    let mut world = small_world();
+    world.connected = vec![0, 1, 2];
+    world.new_writer();
+    world.drops = |message| asks(message, |inquiry| matches!(inquiry, Inquiry::Received { .. }));
+    make_short(&mut world);
+    world.drops = |message| {
+        let Body::Request(request) = &message.body else { return false };
+        !matches!(request, Request::Inquire(_) | Request::Ping)
+    };
+    let promised = |world: &World, at: usize| world.machines[at].disk.image.promises(NodeId::FIRST).promised;
+    assert!(promised(&world, 4) < promised(&world, 2));
+    world.connected = vec![2, 3, 4];
+    world.wait(3000);
+    assert_eq!([3, 4].map(|at| promised(&world, at)), [promised(&world, 2); 2]);
 }

@@ -22,7 +22,7 @@ pub(crate) fn may_raise_promise(core: &mut Core, node: NodeId, request: &Request
     let epoch = match request {
         Request::Promise(epoch) | Request::Announce(epoch) | Request::Read { epoch, .. } => *epoch,
         Request::PutValues { epoch, .. } | Request::ListValues { epoch, .. } => *epoch,
-        Request::Veto { epoch, .. } => *epoch,
+        Request::Veto { epoch, .. } | Request::Inquire(quorum::Inquiry::Received { epoch, .. }) => *epoch,
         Request::Update(proposal, _) => proposal.stamp.epoch,
         _ => return true,
     };

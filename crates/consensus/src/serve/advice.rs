@@ -167,10 +167,14 @@ pub(crate) fn answer(core: &mut Core, reply: ReplyTo, inquiry: Inquiry) {
         }
         // A saved HTLC is on a majority, but only of disks that are current.
         Inquiry::Incoming(_) | Inquiry::Received { .. } if !core.trusted.every_channel() => Answer::Doubted,
-        Inquiry::Received { first } => {
+        // An earlier writer's step must not be stored after the page that would have listed it.
+        Inquiry::Received { epoch, .. } if !super::acceptor::follows_writer(core, reply, epoch) => return,
+        Inquiry::Received { first, .. } => {
             let mut all = core.hashes.received_from(reply.node, first);
             let hashes = all.by_ref().take(RECEIVED_PER_PAGE).collect();
-            Answer::Insight(Insight::Received { hashes, next: all.next() })
+            let page = Insight::Received { hashes, next: all.next() };
+            drop(all);
+            return core.answer(reply, Answer::Insight(page));
         }
         Inquiry::Incoming(hashes) => Answer::Insight(Insight::Incoming(
             hashes.iter().map(|hash| core.hashes.is_received(reply.node, *hash)).collect(),

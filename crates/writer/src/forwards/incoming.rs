@@ -10,7 +10,7 @@ use std::{
 };
 
 use channel::{Direction, Htlc, Side, Step};
-use quorum::{Answer, HashPrefix, Inquiry, Insight, Request, Time, Vector, prefix};
+use quorum::{Answer, Epoch, HashPrefix, Inquiry, Insight, Request, Time, Vector, prefix};
 
 use crate::{
     GIVE_UP,
@@ -38,6 +38,7 @@ pub(crate) struct Incoming {
 
 struct Listing {
     hashes: BTreeSet<HashPrefix>,
+    epoch: Epoch,
     id: u64,
     page: Call,
     asks_at: Time,
@@ -67,7 +68,7 @@ impl Incoming {
     }
 
     /// Begins a listing, if one is needed. `in_flight` are the steps that have gone out and may not be saved yet.
-    pub fn tick<'a>(&mut self, link: &mut Link, in_flight: impl Iterator<Item = &'a Step>) {
+    pub fn tick<'a>(&mut self, link: &mut Link, epoch: Epoch, in_flight: impl Iterator<Item = &'a Step>) {
         while self.shut_out.pop_front_if(|(until, _)| *until < link.now).is_some() {}
         if link.now >= self.wanted_until {
             return self.forget(link);
@@ -75,8 +76,8 @@ impl Incoming {
         let is_good = self.whole.as_ref().is_some_and(|(all, listed)| all.len() < 2 * listed + SPARE_HASHES);
         if !is_good && self.listing.is_none() && link.has_majority() {
             let hashes = in_flight.flat_map(received).chain(self.shut_out.iter().map(|(_, hash)| *hash));
-            let (id, page, asks_at) = (link.next_id(), page_from(link, 0), link.now);
-            self.listing = Some(Listing { hashes: hashes.collect(), id, page, asks_at });
+            let (id, page, asks_at) = (link.next_id(), page_from(link, epoch, 0), link.now);
+            self.listing = Some(Listing { hashes: hashes.collect(), epoch, id, page, asks_at });
             self.drive(link);
         }
     }
@@ -96,7 +97,7 @@ impl Incoming {
 
     pub fn drive(&mut self, link: &mut Link) {
         let Some(mut listing) = self.listing.take() else { return };
-        let Listing { hashes, id, page, asks_at } = &mut listing;
+        let Listing { hashes, epoch, id, page, asks_at } = &mut listing;
         match page.ending(link) {
             Some(Ending::Agreed) => {
                 link.tracker.end(*id);
@@ -104,7 +105,8 @@ impl Incoming {
                     let count = hashes.len();
                     return self.whole = Some((listing.hashes, count));
                 };
-                (*id, *page, *asks_at) = (link.next_id(), page_from(link, next), link.now + BETWEEN_PAGES);
+                (*id, *page, *asks_at) =
+                    (link.next_id(), page_from(link, *epoch, next), link.now + BETWEEN_PAGES);
             }
             None if !page.is_hopeless(link) => {}
             // Until it is wanted again, each step asks for itself.
@@ -121,8 +123,8 @@ impl Incoming {
     }
 }
 
-fn page_from(link: &Link, first: HashPrefix) -> Call {
-    Call::new(link, Request::Inquire(Inquiry::Received { first }))
+fn page_from(link: &Link, epoch: Epoch, first: HashPrefix) -> Call {
+    Call::new(link, Request::Inquire(Inquiry::Received { epoch, first }))
 }
 
 /// Returns the first hash that some replica of the majority has yet to list.
