@@ -24,7 +24,13 @@ pub fn closing_at_a_new_commitment(mut stock: World<KeysManager>, is_saved: bool
     world.b.as_mut().context("B is off")?.read_mail()?;
     ensure!(world.b().channel(bc.id)?.pending_inbound_htlcs.len() == 1, "B has not read the payment");
     if is_saved {
-        world.commit_b()?;
+        let update_id = |world: &World<Guard>| {
+            // This passes saved updates on.
+            world.b().take_events();
+            world.b().monitors.get_monitor(bc.id).map(|monitor| monitor.get_latest_update_id())
+        };
+        let before = update_id(world);
+        world.run_guard_until("the commitment to be saved", |world| update_id(world) != before)?;
     }
     world.books.expects_closes = true;
     closes::force_close(world.b(), &bc)?;
