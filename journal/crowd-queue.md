@@ -26,3 +26,46 @@ The window has no memory. A trial that shrank it by a quarter for each slow duty
 
 A profile of 1,000 nodes dialling showed 1.4 ms for each handshake, most of it P-384, which the certificate library makes by default. On a shared core they all passed their limit of 2 s together, and began again. New keys are P-256.
 The lobby had 256 places, so the nodes also pushed each other out. It now has 1,024.
+That cut a handshake to 0.6 ms in an unoptimised build. With the player on two cores, and busy throughout, the longest wait fell from 7.7 to 5.0 s, in one run each.
+
+## Copying what is about to be read
+
+Peers list a change 25 ms after they store it. A replica whose round of the sockets took longer copied those updates, and then read them too.
+It now waits a round before it fetches what is listed. In `overload` the copier took 96 to 110 µs for an update before, and 7 after, on another machine.
+
+## Spreading the signatures
+
+Small writers preferred the nearest replica until a guess at its cores said that it was full, so two replicas did nine tenths of the work. They now take any whose round trip and queue are near the least.
+The guess, and the replicas' estimate of the work that fed it, are gone. The pace is by the wall clock, so a replica on a shared host counts only on the cores that it gets.
+
+On the virtual clock, 60 nodes offer 480 updates at twice the rate that the workers can do. At best that takes 3.84 s.
+
+| rule | s | duties | longest queue, jobs | a node's pings a second |
+| --- | --- | --- | --- | --- |
+| queues read as 1 ms at most | 6.54 | 1,218 | 137 | 86 |
+| all but the window | 4.09 | 490 | 55 | 6.6 |
+| all but the spreading | 4.42 | 504 | 25 | 7.3 |
+| spread within a quarter of the shortest queue | 3.94 | 488 | 31 | 7.3 |
+| **within half the median queue** | 3.98 | 489 | 22 | 6.6 |
+
+With the narrower margin, the whole crowd went to the one replica that was empty.
+
+## On real processes
+
+Each row is a single run on a shared machine, whose cores' speed varied about twofold. Replicas had one core each. Only the large ratios count.
+
+| scene | before | after |
+| --- | --- | --- |
+| `share` at 2,250/s for 8 s, without and with the spreading | p99 137 ms, longest 270 | 23, and 50 |
+| `overload` | at 4,500/s beside a build: 890 saved, and a node with none | at 5,400/s: 3,557 saved with full cores, and a least share of 0.60 |
+| `crowd-surge` | at 7,000/s: 190 to 540 saved amid the closes, and freezes up to 2.5 s | at 4,200/s: 2,038 and 0.54 s. At 7,000, before the copying was mended: 1,019 and 0.63 s |
+| `reconnect`, in full, before the cheaper keys | 7.6 to 48 s | 25 s, on cores that 1,500 cold updates a second overload |
+
+A window four times as wide saved 2,443 a second in `overload` against 1,760, on other cores of the same machine. But the least share fell from 0.50 to 0.31, and in `crowd-surge` a node stalled for 6 s. We kept the narrow one.
+
+One busy writer took turns with the build before, three times, on 16 cores of a starved host. It saved at most 9,368, 10,566 and 14,557 a second, against 10,245, 12,288 and 9,070. Its p99 at 3,000 was 19.5, 14.5 and 5.7 ms, against 9.6, 12.6 and 32.4. That shows no difference, and would hide a small one.
+On that host `share` filled the replicas' two cores at 4,946 a second, with a p99 of 2 s, and `hosts` was in overload throughout, with waits of up to 23 s. Both kept every promise. **So no target for waits is shown to be met.**
+
+## What is left
+
+The reading thread takes a third of a full core, and the pings of 1,000 idle nodes about a tenth. A restart costs a replica over 1 ms for each node, before its channels are read again. So on one core, 1,000 nodes cannot all be back within a second.
