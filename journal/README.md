@@ -36,6 +36,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [dated-lives](dated-lives.md) | Incarnations count on from the date | Nothing else ranks whole images above the real disks |
 | [kept-shares](kept-shares.md) | A tail that gives way leaves its shares behind, and three of one attempt prove the update | Without the count, 65 of 200 restores sign a revoked state |
 | [marks](marks.md) | After a blackout, three stores must be vouched for by a mark outside the machines | Three rounds of merging histories had left seven bugs that publish a revoked state or lose data |
+| [contests](contests.md) | A real disk stops the cluster that resumed on its image | Only its count of votes tells it from an old disk, and one image among sound disks looks the same |
 | [heights](heights.md) | A height grows old, and is never unknown | Three guesses at whose payment an offer is had each left a loss |
 | [statements](statements.md) | The node states its new offers and its peer's dust limit | The commitments alone cannot show either |
 | [rations](rations.md) | On half-full disks the writer is slow to sign for HTLCs that nothing has paid for | A flood on 48 channels stops with a third of the disk free |
@@ -80,6 +81,11 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [room-in-blocks](room-in-blocks.md) | Claims with days left wait while closes need the blocks | Without that, 549 of 10,000 closes were late |
 | [closes-before-updates](closes-before-updates.md) | Peers have a thread of their own, and updates give way to closes | In overload 50 of 50 cheats are punished in two blocks, where most were late |
 | [insured-rate](insured-rate.md) | An HTLC is admitted only if the wallet can win it at one insured rate | What runs out is coins, and a spike after admission cannot be declined |
+| [own-payments](own-payments.md) | The writer tells its own payments from forwards by itself | A short wallet had cost each offer a round trip |
+| [one-valuation](one-valuation.md) | Admission and the ledger keep the same books | Three admitted forwards were lost under flat fees |
+| [holding-caps](holding-caps.md) | No transaction holds more of the fee wallet than it could pay | 964 of 1,000 HTLCs expired beside 3 BTC |
+| [last-blocks](last-blocks.md) | How coins are dealt in an HTLC's last blocks | Four mends had each added a case, and testers found three more losses |
+| [own-blocks](own-blocks.md) | How the market is read in blocks that our channels fill | A block that was half ours hid a rise and a fall in fees |
 | [channel-stories](channel-stories.md) | A transaction is ours by its witness, and the tombstone keeps the story | A new sweep address had zeroed a channel's total |
 
 ## Many nodes and pools
@@ -109,6 +115,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [transport](transport.md) | Borsh frames on a raw TLS stream | A frame fails alone. A gRPC stream is only 30 to 40 µs slower |
 | [throughput](throughput.md) | The writer sends fewer packets, and gets no more threads for it | p99 at 30,000/s of 8.4 to 13 ms, against 38 to 64 |
 | [writer-pacing](writer-pacing.md) | Each size of update has its own line in the writer, and each replica three streams | Beside 1,500 heavy channels the others' p99 is 10 to 25 ms, against 29 s. 60,000/s was missed |
+| [crowd-queue](crowd-queue.md) | Writers go by the queue that each answer reports | Limits for each writer let a thousand of them triple the work |
 | [replica-load](replica-load.md) | Closes go out 512 at a time, and to a second replica after 50 ms | 100,000 closes hold up an update for 22 ms, against 3.4 s. The aim for CPU was missed |
 | [lock-holds](lock-holds.md) | Pages and copies go in short turns, and a replica that is catching up gets no duties | The longest wait in a zone's faults fell from 55 to 113 ms to 27 to 47, on one machine |
 | [backlog](backlog.md) | A duty leaves a replica that has fallen behind | The longest gap in saves fell from 1,383 to 186 ms |
@@ -135,7 +142,11 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [closing-answers](closing-answers.md) | A certificate opens the frozen state's answers, and failed HTLCs are found again from the chain | The node heard of a timeout 244 blocks late, and now at a depth of 6 |
 | [guards](guards.md) | The idle are pushed out, and each kind of caller has its own share | Under floods the gateway peaked at 241 MiB, against over 6 GiB |
 | [operations](operations.md) | The witness is in `/run`, and the runbook is drilled under load | A rolling restart's longest wait was 20.4 ms |
+| [revoking-certificates](revoking-certificates.md) | One certificate can be revoked, and its node's channels go on | A rotation needed three steps on every host |
+| [monitoring](monitoring.md) | Alerts name the cause | Each fired within two minutes on a real Prometheus |
+| [backup-bucket](backup-bucket.md) | The static backup goes to a bucket, under keys that cannot write marks | It has to leave the node's host by itself |
 | [ldk-recovery](ldk-recovery.md) | A node never resumes an old manager, and a recovery closes every channel | Eight open bugs end, with 1,470 lines fewer |
+| [ldk-images](ldk-images.md) | What an LDK node does on whole images | A revoked freeze, a lost write and a store on which no node could start |
 | [cln](cln.md) | Core Lightning is guarded by a signer, taps and a plugin | The cluster needed no addition, and a tenth way to lose money turned up |
 
 ## The checks
