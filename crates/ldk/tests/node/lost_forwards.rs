@@ -311,6 +311,10 @@ impl Lost {
         ensure!(!world.has_ended(&self.payment), "B has refunded A");
         let channels = world.c.manager.list_channels();
         ensure!(channels.iter().all(|it| it.pending_inbound_htlcs.is_empty()), "B has paid C again");
+        world.run_until("all five to have the doubt", |world| {
+            let alarms = old_cluster::statuses(world).into_iter().flat_map(|status| status.chain.alarms);
+            alarms.filter(|alarm| alarm.contains("in doubt)")).count() == 5
+        })?;
         ensure!(!world.try_start_b(Image::new())?, "B starts again");
         let error = world.recover_b(Image::new()).err().and_then(|error| error.downcast().ok());
         ensure!(matches!(error, Some(StartError::ClusterInDoubt(_))), "the recovery ended with {error:?}");
@@ -396,7 +400,12 @@ pub fn whole_images_repeat_one_over_a_newer_channel(cluster: &Arc<Cluster>) -> R
 
 /// Either B's start or B itself meets the doubt, whichever is first.
 pub fn whole_images_repeat_none_over_a_channel_that_has_closed(cluster: &Arc<Cluster>) -> Result<()> {
-    over_a_channel_that_has_closed(cluster, false)?.start_on_images()?.keeps_the_forward()
+    let mut lost = over_a_channel_that_has_closed(cluster, false)?;
+    lost.swap_in_images()?;
+    old_cluster::await_readiness(&mut lost.world)?;
+    // One replica's doubt can refuse a start, and the next may read three that have none yet.
+    _ = lost.world.try_start_b(Image::new())? || lost.world.try_start_b(Image::new())?;
+    lost.keeps_the_forward()
 }
 
 /// B has read the close long before any replica, and its peers have greeted it.
