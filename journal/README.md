@@ -102,6 +102,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [pool](pool.md) | The map follows what each cell has accepted, and can only add replicas | A wrong map stops and deletes nothing |
 | [pool-progress](pool-progress.md) | The unknown satisfies nothing, and work that does not begin gives way | One bad standby had stopped a cell's repairs for good |
 | [playing-pools](playing-pools.md) | The player makes faults under the real agents | Nothing that was killed may start before its time |
+| [pool-at-scale](pool-at-scale.md) | A pool of 15 hosts was tried on separate machines | It saved about 53,000 a second, and only in overload |
 
 ## Speed
 
