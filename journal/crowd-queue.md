@@ -69,3 +69,16 @@ On that host `share` filled the replicas' two cores at 4,946 a second, with a p9
 ## What is left
 
 The reading thread takes a third of a full core, and the pings of 1,000 idle nodes about a tenth. A restart costs a replica over 1 ms for each node, before its channels are read again. So on one core, 1,000 nodes cannot all be back within a second.
+
+## Before and after, three times each
+
+Commits 4cd285aa and 024613ab took turns on a 32-core EPYC that ran only these two scenes, side by side. The second has the queues, the spreading and the P-256 keys together, and other work too, so this is no figure for one change. Waits are in ms.
+
+| | before | after | target |
+| --- | --- | --- | --- |
+| `share`, p99 | 1,145; 1,104; 1,518 | 36; 29; 25 | 10 |
+| `share`, packets for an update | 26 to 28 | 26 to 28 | 15 |
+| `reconnect`, longest wait | 14,250; 34,365; 15,972, each with a broken promise | 5,153; 3,112; 3,060, with none | 1,000 |
+| a kill after it, longest wait | 1,643; 18,746; 607 | 60; 79; 62 | 50 |
+
+In `share` an update costs the replicas 1,500 µs, so their ten cores are three quarters full. The CPU for an update is the next thing to cut.

@@ -52,3 +52,18 @@ The rest of each is waiting for work.
 - **No replica is a straggler.** The five flush within 3% of each other.
 - **The last updates are last because they wait for others.** They have 2.4 HTLCs against 2.0, so it is not their work. At 15,000 most stand behind their own channel's previous update. At 3,000 a quarter of them fall in 1% of the time, so short common stalls matter too. Those were not traced.
 - **The fixes since 0.6.0 cost a sixth of the p99 at 3,000 a second,** in each of three pairs by 8 to 16%. Most of it is in the writer's queue. By reading, it is [the insured rate](insured-rate.md): a wallet that is short at that rate makes the writer ask which offers are forwards.
+
+## Again, at 024613ab
+
+Own payments [no longer take a round](own-payments.md), the witness's place is checked without a write, and writers go by [the replicas' queues](crowd-queue.md). The two builds took turns in three runs, on a host that kept the cores waiting for 56 to 327 s in each. So only the ratios within a run mean much. Each cell is the p50 and the p99.
+
+| | floor | yardstick | 0.6.0 | 024613ab |
+| --- | --- | --- | --- | --- |
+| 3,000 a second | 0.70, 1.25 | 1.11, 2.46 | 2.62, 4.59 | 2.35, 4.73 |
+| | 0.90, 1.52 | 1.33, 2.94 | 3.39, 6.02 | 3.12, 6.11 |
+| | 0.81, 1.41 | 1.29, 2.87 | 3.20, 5.79 | 2.93, 5.81 |
+| 15,000 a second | 1.11, 7.33 | 32, 194 | 107, 1,213 | 157, 1,625 |
+| | 0.82, 1.63 | 2.08, 6.10 | 11.6, 50.5 | 10.3, 28.9 |
+| | 0.85, 1.47 | 3.00, 8.87 | 21.4, 69.2 | 15.6, 48.7 |
+
+At 3,000 a second the writer's queue now takes no time, the p50 is 0.91 of 0.6.0's, and the p99 is level with it. That is still 2.3 and 2.0 times the yardstick. The third flush's answer takes 2.2 to 2.9 ms, and the signatures beside it 1.3 to 1.6, so the flushes are next. The replicas' CPU is 5 to 6% over 0.6.0's, which was not traced.
