@@ -12,3 +12,5 @@
 - Replicas 1 to 4 say that a claim has missed its deadline. Replica 3 says 270 times that a claim waits for 275,000 sat of fee coins. The channel is not pruned by height 495,938.
 
 **Not known.** The cause, and whether anything was lost: the judge of the coins passed just before. The suspects are a split whose bid never rises, or a simulated miner that never takes it. Replica 3 never restarted.
+
+**By reading, untested.** No node has estimates or block statistics, so only a climb can find the going rate. `split_for_claims` leaves a calm split as it is if its pieces provide for the waiting claims, and only a rushed one climbs.
