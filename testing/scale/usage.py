@@ -40,7 +40,7 @@ def _family(pid: str) -> Iterator[Path]:
                 yield from _family(child)
 
 
-def _kind(process: Path) -> str:
+def kind_of(process: Path) -> str:
     words = (process / "cmdline").read_text().split("\0")
     known = [word for word in ("replay", "agent", "placer", "chain", "replica") if word in words]
     return known[0] if known else "replica" if words[0].endswith("-server") else Path(words[0]).name
@@ -50,7 +50,7 @@ def measure(player: int) -> Usage:
     threads, replica_mib = {}, 0.0
     for process in _family(str(player)):
         with suppress(OSError):
-            kind = _kind(process)
+            kind = kind_of(process)
             if kind == "replica":
                 replica_mib = max(replica_mib, int((process / "statm").read_text().split()[1]) / 256)
             for task in (process / "task").iterdir():

@@ -1,0 +1,76 @@
+"""Makes the pool's folder, and starts its parts as its units would."""
+
+import argparse
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+SWEEP_ADDRESS = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
+ZONES = "aabbc"
+CHAIN_PORT = 8443
+
+
+def layout(args: argparse.Namespace) -> str:
+    text = f"version = 1\nrepair_after_s = {args.repair_after}\n"
+    text += f'[settings]\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\nmarks = "operator"\n'
+    for zone in ZONES:
+        text += f'[[slot]]\nzone = "{zone}"\nchain.url = "http://{args.control}:{CHAIN_PORT}"\n'
+    text += f'[[control]]\naddress = "{args.control}"\ndata = "{args.data}/etcd"\n'
+    for number, address in enumerate(args.hosts):
+        table = {
+            "name": f"host{number}",
+            "zone": ZONES[number % 5],
+            "address": address,
+            "data": f"{args.data}/host{number}",
+            "witness": f"/run/quorumwatch/host{number}",
+            "durable_witness": f"{args.witness}/host{number}",
+            "max_replicas": max(8, -(-5 * args.cells // len(args.hosts))),
+            "command": [str(args.program), "replica"],
+        }
+        lines = (*(f"{key} = {json.dumps(value)}" for key, value in table.items()), *args.host_key)
+        text += "[[host]]\n" + "".join(f"{line}\n" for line in lines)
+    return text
+
+
+def prepare(args: argparse.Namespace) -> None:
+    """The players get nodes of their own, so that a scenario of the whole pool can play each cell's first."""
+    home, file = args.folder / "pool", args.folder / "layout.toml"
+    args.folder.mkdir(parents=True)
+    file.write_text(layout(args))
+
+    def run(*words: str | Path) -> None:
+        subprocess.run([args.program, *words], check=True, stdout=subprocess.DEVNULL)
+
+    run("pool", "init", home, "--layout", file, "--cells", str(args.cells))
+    for cell in (f"cell{number}" for number in range(args.cells)):
+        for node in range(args.nodes):
+            run("node", "add", f"{cell}-{node}", "--dir", home / "cells" / cell)
+        shutil.copytree(home / "cells" / cell / "operator", args.folder / cell / "operator")
+        for bundle in (home / "cells" / cell).glob(f"node*{cell}-*"):
+            bundle.rename(args.folder / cell / bundle.name)
+
+
+def spawn(out: Path, name: str, *command: str | Path, cwd: Path | None = None) -> None:
+    out.mkdir(parents=True, exist_ok=True)
+    with (out / f"{name}.log").open("ab") as log:
+        subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=cwd)
+
+
+def start_control(args: argparse.Namespace) -> None:
+    bundle = args.folder / "pool/controls/control0"
+    spawn(args.out, "chain", args.program, "chain", "--listen", f"0.0.0.0:{CHAIN_PORT}")
+    spawn(args.out, "etcd", "etcd", "--config-file", "etcd.json", cwd=bundle)
+    spawn(args.out, "placer", args.program, "pool", "placer", "--dir", bundle)
+
+
+def start_host(args: argparse.Namespace) -> None:
+    spawn(
+        args.out,
+        "agent",
+        args.program,
+        "pool",
+        "agent",
+        "--dir",
+        args.folder / f"pool/hosts/host{args.number}",
+    )
