@@ -3,7 +3,7 @@
   prepare   anywhere, once; then copy the folder to every machine
   control   on one machine: the simulated chain, etcd and the placer
   host      on each host, also after a reboot
-  quorumwatch pool bootstrap --dir FOLDER/pool
+  quorumwatch pool bootstrap --dir FOLDER/pool/operator
   play      on a machine for each cell; when all have said `ready`, write the same Unix time into each start file
   meter     on every machine
   report    on the gathered outputs
@@ -80,7 +80,7 @@ def main() -> int:
     step.add_argument("--seconds", action="store_true", help="also the waits of each second")
 
     args = parser.parse_args()
-    args.program = args.program.resolve()
+    args.program = args.program.absolute()
     return int(args.run(args) or 0)
 
 

@@ -1,6 +1,7 @@
 """Plays one trace from an agreed moment, and boils its record down to the waits of each second."""
 
 import argparse
+import base64
 import json
 import math
 import os
@@ -12,6 +13,7 @@ import tomllib
 import urllib.request
 from collections import Counter, defaultdict
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 
 from .. import figures
@@ -20,6 +22,7 @@ from .. import figures
 STEP = 1.02
 # `replay` funds the channels' closes. This covers their pending HTLCs too, as `status` would recommend.
 TOP_UP_COINS, TOP_UP_SAT = 250, 30_000_000
+LOGIN = {"Authorization": "Basic " + base64.b64encode(b"player:").decode()}
 
 
 def scenario(nodes: int, channels: int, rates: list[tuple[int, int]]) -> str:
@@ -28,7 +31,7 @@ def scenario(nodes: int, channels: int, rates: list[tuple[int, int]]) -> str:
         {"scenario": "A cell's load", "seed": random.getrandbits(32), "ci": size, "full": size}
     ]
     second = 0
-    for (_, seconds), (rate, _) in zip(rates, rates[1:], strict=False):
+    for (_, seconds), (rate, _) in pairwise(rates):
         second += seconds
         lines.append({"t": 1000 * second, "op": "rate", "rate": rate})
     return "".join(json.dumps(line) + "\n" for line in lines)
@@ -42,7 +45,7 @@ def top_up(bundle: Path, run: Path) -> None:
     url = tomllib.loads((bundle / "cluster.toml").read_text())["chain"]["url"]
     for method, parameter in (("sim_deposit", payment.hex()), ("sim_mine", 1)):
         call = json.dumps({"jsonrpc": "2.0", "id": 0, "method": method, "params": [parameter]}).encode()
-        with urllib.request.urlopen(url, call) as answer:
+        with urllib.request.urlopen(urllib.request.Request(url, call, LOGIN)) as answer:
             assert not (error := json.load(answer).get("error")), error
 
 
@@ -78,7 +81,7 @@ def play(args: argparse.Namespace) -> int:
         folder.mkdir(parents=True, exist_ok=True)
     trace, run, bundle = args.work / "trace.jsonl", args.work / "run", args.folder / "pool"
     if not args.scenario:
-        nodes = sorted((args.folder / f"cell{args.cell}").glob("node*"))
+        nodes = sorted((args.folder / f"cell{args.cell}").glob("cell*"))
         args.scenario, bundle = args.work / "scenario", nodes[0]
         args.scenario.write_text(scenario(len(nodes), args.channels, args.rates))
     subprocess.run([args.program, "trace", "generate", args.scenario, "--out", trace], check=True)

@@ -23,7 +23,7 @@ def layout(args: argparse.Namespace) -> str:
             "zone": ZONES[number % 5],
             "address": address,
             "data": f"{args.data}/host{number}",
-            "witness": f"/run/quorumwatch/host{number}",
+            "witness": f"/dev/shm/quorumwatch/host{number}",
             "durable_witness": f"{args.witness}/host{number}",
             "max_replicas": max(8, -(-5 * args.cells // len(args.hosts))),
             "command": [str(args.program), "replica"],
@@ -47,7 +47,7 @@ def prepare(args: argparse.Namespace) -> None:
         for node in range(args.nodes):
             run("node", "add", f"{cell}-{node}", "--dir", home / "cells" / cell)
         shutil.copytree(home / "cells" / cell / "operator", args.folder / cell / "operator")
-        for bundle in (home / "cells" / cell).glob(f"node*{cell}-*"):
+        for bundle in (home / "cells" / cell).glob(f"{cell}-*"):
             bundle.rename(args.folder / cell / bundle.name)
 
 
