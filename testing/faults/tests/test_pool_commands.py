@@ -22,6 +22,8 @@ def test_a_new_cell_takes_nodes_only_once_every_replica_lists_it(cleanup: ExitSt
         require("do not know of every cell" in pool.command(*early, "--wait", "2").stderr, "born too early")
     by_path = run("bootstrap", "--dir", pool.home / "cells" / "cell1" / "operator", "--wait", "2")
     require("do not know of every cell" in by_path.stderr, "born too early from the cell's own folder")
+    by_folder = run("pool", "bootstrap", "--dir", pool.home, "--wait", "2")
+    require("do not know of every cell" in by_folder.stderr, f"from the pool's folder: {by_folder.stdout}")
     require("cell0" in pool.offline("node", "add", "alice"), "a node went to the unborn cell")
 
     pool.must("pool", "pause", "--cancel")

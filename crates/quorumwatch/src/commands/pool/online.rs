@@ -139,7 +139,9 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn at(bundle: &Path) -> Result<Self> {
+    /// Takes the operator's bundle, or the folder of `pool init` around it.
+    pub fn at(dir: &Path) -> Result<Self> {
+        let bundle = &crate::operator::bundle_at(dir);
         let layout = Layout::load(&bundle.join(LAYOUT_FILE)).context("cannot read the operator's bundle")?;
         Ok(Self { bundle: bundle.to_owned(), etcd: Etcd::new(bundle, &layout), layout })
     }
