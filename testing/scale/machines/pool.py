@@ -8,14 +8,15 @@ from pathlib import Path
 
 SWEEP_ADDRESS = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 ZONES = "aabbc"
-CHAIN_PORT = 8443
+# No two slots may name one Bitcoin node, so the one simulated chain has a port for each.
+CHAIN_PORTS = range(8443, 8448)
 
 
 def layout(args: argparse.Namespace) -> str:
     text = f"version = 1\nrepair_after_s = {args.repair_after}\n"
     text += f'[settings]\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\nmarks = "operator"\n'
-    for zone in ZONES:
-        text += f'[[slot]]\nzone = "{zone}"\nchain.url = "http://{args.control}:{CHAIN_PORT}"\n'
+    for zone, port in zip(ZONES, CHAIN_PORTS, strict=True):
+        text += f'[[slot]]\nzone = "{zone}"\nchain.url = "http://{args.control}:{port}"\n'
     text += f'[[control]]\naddress = "{args.control}"\ndata = "{args.data}/etcd"\n'
     for number, address in enumerate(args.hosts):
         table = {
@@ -59,7 +60,7 @@ def spawn(out: Path, name: str, *command: str | Path, cwd: Path | None = None) -
 
 def start_control(args: argparse.Namespace) -> None:
     bundle = args.folder / "pool/controls/control0"
-    spawn(args.out, "chain", args.program, "chain", "--listen", f"0.0.0.0:{CHAIN_PORT}")
+    spawn(args.out, "chain", args.program, "chain", *(f"--listen=0.0.0.0:{port}" for port in CHAIN_PORTS))
     spawn(args.out, "etcd", "etcd", "--config-file", "etcd.json", cwd=bundle)
     spawn(args.out, "placer", args.program, "pool", "placer", "--dir", bundle)
 

@@ -9,9 +9,9 @@ use tokio::net::TcpListener;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to serve JSON-RPC. Anyone who reaches it can mine and make coins
+    /// Where to serve JSON-RPC. Anyone who reaches it can mine and make coins. May be repeated
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:18443")]
-    listen: SocketAddr,
+    listen: Vec<SocketAddr>,
     /// Write every submission and block to this file as JSON Lines, replacing it
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
@@ -27,10 +27,14 @@ fn node_change(text: &str) -> Result<NodeChange, String> {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let listener =
-        TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
-    tracing::info!(address = %listener.local_addr()?, "serving a simulated chain");
-    simchain::serve_nodes(listener, args.record.as_deref(), &args.node).await.with_context(|| {
+    let mut listeners = Vec::new();
+    for address in args.listen {
+        let listener =
+            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        tracing::info!(address = %listener.local_addr()?, "serving a simulated chain");
+        listeners.push(listener);
+    }
+    simchain::serve_nodes(listeners, args.record.as_deref(), &args.node).await.with_context(|| {
         format!("cannot write the chain's record {}", args.record.unwrap_or_default().display())
     })
 }

@@ -38,13 +38,13 @@ pub(crate) const MAX_BODY_BYTES: usize = 32 << 20;
 /// Any user and password are taken, and the user names the sender in the record. Whoever reaches
 /// the listener can mine and make money.
 pub async fn serve(listener: TcpListener, record: Option<&Path>) -> io::Result<()> {
-    serve_nodes(listener, record, &[]).await
+    serve_nodes(vec![listener], record, &[]).await
 }
 
 /// The same, with nodes of their own for some replicas. The users `replica0` to `replica4` reach
 /// those, also with a hyphen and more after the name, and any other user reaches the miner's.
 pub async fn serve_nodes(
-    listener: TcpListener,
+    listeners: Vec<TcpListener>,
     record: Option<&Path>,
     nodes: &[NodeChange],
 ) -> io::Result<()> {
@@ -52,8 +52,13 @@ pub async fn serve_nodes(
     nodes.iter().for_each(|change| server.set_node(*change));
     let routes = axum::Router::new().route("/", axum::routing::post(answer));
     let routes = routes.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(server);
-    // A socket that cannot take the option is already dead, and its first read says so.
-    axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), routes).await
+    let mut serving = tokio::task::JoinSet::new();
+    for listener in listeners {
+        // A socket that cannot take the option is already dead, and its first read says so.
+        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        serving.spawn(axum::serve(listener, routes.clone()).into_future());
+    }
+    serving.join_next().await.unwrap_or(Ok(Ok(())))?
 }
 
 struct Server {
