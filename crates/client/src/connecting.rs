@@ -27,12 +27,17 @@ impl Connecting {
         Self::start_with(config, succession, false)
     }
 
+    /// It never takes over, and is for what any one replica can answer.
+    pub fn start_aside(config: &ClientConfig) -> Result<Self, ConnectError> {
+        Self::start_with(config, None, true)
+    }
+
     /// It begins to take over once `decide` has said whom it may replace.
     pub(crate) fn start_after<F: Future<Output = Succession> + Send + 'static>(
         config: &ClientConfig,
         decide: impl FnOnce(Writer) -> F,
     ) -> Result<Self, ConnectError> {
-        let connecting = Self::start_with(config, None, true)?;
+        let connecting = Self::start_aside(config)?;
         let (writer, decision) = (connecting.writer.clone(), decide(connecting.writer.clone()));
         tokio::spawn(async move {
             let begin = writer::Operation::TakeOver(decision.await);

@@ -12,7 +12,7 @@ use anyhow::Context;
 use quorum::{Epoch, MAJORITY};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientConfig, Connecting, Succession};
+use crate::{ClientConfig, Connecting, Operator, Succession};
 
 const FILE: &str = "gateway-tenure.json";
 /// Replicas that have gone back in time may know only an earlier run than the last.
@@ -116,23 +116,26 @@ impl Tenure {
 
     /// Starts the client for what [`begin`](Self::begin) has given. An image of the whole disk does not replace an
     /// original that is still running.
-    pub fn connect(&self, cluster: &ClientConfig, mut succession: Succession) -> anyhow::Result<Connecting> {
-        let last = recall(&self.folder.join(FILE))?.runs.into_iter().rfind(|run| run.has_served);
-        // A reboot has ended that run, unless it was on another machine.
-        if last.and_then(|run| run.boot).is_none_or(|its| Some(its) == boot()) {
+    pub fn connect(&self, cluster: &ClientConfig, succession: Succession) -> anyhow::Result<Connecting> {
+        if !self.may_be_an_image()? {
             return Ok(Connecting::start(cluster, Some(succession))?);
         }
-        Ok(Connecting::start_after(cluster, |client| async move {
-            let ask = || async {
-                // The takeover waits for the others anyway, and what they hear now would be old by then.
-                let vitals = client.status().await.into_iter().flatten().map(|it| it.vitals);
-                vitals.filter(|it| it.gives_promises).map(|it| it.hears_writer).collect()
-            };
-            if is_heard_for_long(ask).await {
-                succession.only_after = Some(vec![succession.mark]);
-            }
-            succession
-        })?)
+        Ok(Connecting::start_after(cluster, |client| async move { unless_heard(&client, succession).await })?)
+    }
+
+    /// Whether [`connect`](Self::connect) would be fenced, for a program that must know before it touches what it
+    /// shares with the writer. It disturbs nobody, and may wait for a majority.
+    pub async fn is_replaced(&self, client: &Operator, mut succession: Succession) -> anyhow::Result<bool> {
+        if self.may_be_an_image()? {
+            succession = unless_heard(client, succession).await;
+        }
+        Ok(client.last_writer().await.is_ok_and(|last| last != Epoch::default() && !succession.allows(last)))
+    }
+
+    /// A reboot has ended the last run, unless that was on another machine.
+    fn may_be_an_image(&self) -> anyhow::Result<bool> {
+        let last = recall(&self.folder.join(FILE))?.runs.into_iter().rfind(|run| run.has_served);
+        Ok(last.and_then(|run| run.boot).is_some_and(|its| Some(its) != boot()))
     }
 
     /// Must succeed before the first call is served.
@@ -161,6 +164,22 @@ impl Tenure {
             anyhow::Ok(result)
         };
         edit().with_context(|| format!("cannot keep {path:?}, which tells a restart from a takeover"))
+    }
+}
+
+async fn unless_heard(client: &Operator, mut succession: Succession) -> Succession {
+    if is_heard_for_long(|| client.who_hears_a_writer()).await {
+        succession.only_after = Some(vec![succession.mark]);
+    }
+    succession
+}
+
+impl Operator {
+    /// For each replica that could take part in a takeover now, whether it hears a writer of this node.
+    pub async fn who_hears_a_writer(&self) -> Vec<bool> {
+        // A takeover waits for the others anyway, and what they hear now would be old by then.
+        let vitals = self.status().await.into_iter().flatten().map(|it| it.vitals);
+        vitals.filter(|it| it.gives_promises).map(|it| it.hears_writer).collect()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    num::NonZeroU32,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
 };
@@ -10,7 +11,12 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use client::{ClientConfig, Operator};
 
-use crate::{folder, rules::settings, signer::journal::Journal, stock::Daemon};
+use crate::{
+    folder,
+    rules::settings,
+    signer::{notes::NoteFile, rpc::Rpc, standby::Standby},
+    stock::Daemon,
+};
 
 /// Guards the new channels of an unmodified Core Lightning with a quorumwatch cluster
 #[derive(Parser)]
@@ -26,11 +32,35 @@ enum Command {
         /// Core Lightning's program, if it is not the one on the PATH
         #[arg(long)]
         lightningd: Option<PathBuf>,
+        #[command(flatten)]
+        role: Role,
     },
     /// Lets this node's next start replace the cluster's last writer, as after a move to another host
     Takeover(Node),
-    /// Has this stopped node's next start close every guarded channel, if its database or journal is old
+    /// Has this stopped node's next start close every guarded channel, if its database is old
     Recover(Node),
+    /// Lets this running node start without the connector again, once every guarded channel is closed and buried
+    Leave {
+        #[command(flatten)]
+        node: Node,
+        /// The node's socket for commands, from that folder
+        #[arg(long, default_value = "lightning-rpc")]
+        rpc_file: PathBuf,
+    },
+}
+
+/// With neither option, a host stays as it is.
+#[derive(Args)]
+struct Role {
+    /// Marks this host as one of several that share the node's database. Its starts wait until no other runs
+    #[arg(long)]
+    standby: bool,
+    /// A marked host gives way once its node has answered no command for this long
+    #[arg(long, requires = "standby", value_name = "SECONDS", default_value = "60")]
+    hung_after: NonZeroU32,
+    /// Removes that mark
+    #[arg(long, conflicts_with = "standby")]
+    no_standby: bool,
 }
 
 #[derive(Args)]
@@ -52,13 +82,14 @@ impl Node {
 
 pub fn run() -> Result<()> {
     match Command::parse() {
-        Command::Setup { node, dir, lightningd } => setup(&node.folder()?, &dir, lightningd),
+        Command::Setup { node, dir, lightningd, role } => setup(&node.folder()?, &dir, lightningd, role),
+        Command::Leave { node, rpc_file } => leave(node.folder()?.with_file_name("").join(rpc_file)),
         Command::Takeover(node) => take_over(&node.folder()?),
         Command::Recover(node) => recover(&node.folder()?),
     }
 }
 
-fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>) -> Result<()> {
+fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>, role: Role) -> Result<()> {
     let config = ClientConfig::load(bundle).context("cannot read the bundle that --dir names")?;
     let stock = find_stock(lightningd)?;
     Daemon::Hsmd.tested_version(&stock)?;
@@ -73,7 +104,11 @@ fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>) -> Result<()
     };
     link(folder::BUNDLE, bundle)?;
     link(folder::STOCK, &stock)?;
-    Journal::create(folder)?;
+    if role.standby {
+        Standby::mark(folder, role.hung_after)?;
+    } else if role.no_standby {
+        Standby::unmark(folder)?;
+    }
     let program = std::env::current_exe()?;
     for daemon in Daemon::ALL {
         println!("subdaemon={}:{}", daemon.name(), link(&daemon.program(), &program)?);
@@ -114,11 +149,19 @@ fn take_over(folder: &Path) -> Result<()> {
 }
 
 fn recover(folder: &Path) -> Result<()> {
-    let journal = Journal::open(folder)?;
+    let notes = NoteFile::open(folder)?;
     take_over(folder)?;
-    journal.edit_header(|header| header.is_recovery_ordered = true)?;
+    notes.edit(|notes| notes.is_recovery_ordered = true)?;
+    println!("If that start finds the database old, it closes every guarded channel by force.");
+    Ok(())
+}
+
+fn leave(socket: PathBuf) -> Result<()> {
+    let asked = tokio::runtime::Runtime::new()?
+        .block_on(Rpc(socket).call("quorumwatch-leave", serde_json::json!({})));
+    asked.context("only a node that runs with the connector, and is done with it, can leave")?;
     println!(
-        "If that start finds the database or the journal old, it closes every guarded channel by force."
+        "hsm_secret is as it was. Remove the connector's lines from the configuration, and restart the node."
     );
     Ok(())
 }

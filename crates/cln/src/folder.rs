@@ -9,7 +9,10 @@ pub const BUNDLE: &str = "bundle";
 pub const STOCK: &str = "stock";
 /// A link to this program, as there is under the name of each daemon that it stands before.
 pub const PLUGIN: &str = "quorumwatch-plugin";
-pub const JOURNAL: &str = "journal";
+/// Earlier releases kept the whole journal in it.
+pub const NOTES: &str = "journal";
+/// It marks a host that shares the node with another, and holds the seconds after which the node counts as hung.
+pub const STANDBY: &str = "standby";
 /// Where the signer listens for the plugin.
 pub const SOCKET: &str = "signer.sock";
 

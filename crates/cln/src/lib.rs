@@ -13,6 +13,7 @@ pub mod folder;
 pub mod plugin;
 pub mod protocol;
 pub mod rules;
+pub mod secret;
 pub mod signer;
 pub mod socket;
 pub mod stock;

@@ -39,7 +39,8 @@ impl Daemon {
 
     /// The stock daemon, with this process's arguments.
     pub fn command(self) -> Command {
-        let mut command = Command::new(folder::path(folder::STOCK).join(self.program()));
+        let here = std::env::current_dir().unwrap_or_default();
+        let mut command = Command::new(here.join(folder::path(folder::STOCK)).join(self.program()));
         command.args(std::env::args_os().skip(1));
         command
     }

@@ -29,7 +29,7 @@ impl Succession {
     /// The mark of every writer that has no succession.
     pub const UNMARKED: u32 = 0;
 
-    fn allows(&self, rival: Epoch) -> bool {
+    pub fn allows(&self, rival: Epoch) -> bool {
         let mark = if rival.random as u32 == 0 { Self::UNMARKED } else { (rival.random >> 32) as u32 };
         self.or_after.is_some_and(|named| named.random == rival.random)
             || self.only_after.as_ref().is_none_or(|marks| marks.contains(&mark))

@@ -1,8 +1,9 @@
 """Each way in which stock Core Lightning would lose money behind a plain remote signer."""
 
 import shutil
+import sqlite3
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -136,11 +137,13 @@ def pay_onward_after_a_backup(cln: Network) -> Held:
     return held
 
 
-@pytest.mark.parametrize("old", ["database", "database and journal", "journal"])
+@pytest.mark.parametrize("old", ["database", "database and folder", "journal"])
 def test_an_old_state_resumes_no_channel_and_a_recovery_collects_everything(cln: Network, old: str) -> None:
     payer, router, _ = cln.path
     held = pay_onward_after_a_backup(cln)
     if old == "journal":
+        with closing(sqlite3.connect(router.home / "lightningd.sqlite3")) as database, database:
+            database.execute("DELETE FROM datastore WHERE instr(key, CAST('journal' AS BLOB))")
         shutil.rmtree(router.home / "quorumwatch")
         router.lines = []
         router.guard()

@@ -36,9 +36,6 @@ def test_each_refusal_names_its_cause(cleanup: ExitStack) -> None:
     node.lines = [line for line in lines if "hsmd" not in line]
     refuses("the signer is not running")
 
-    (folder / "journal").rename(folder / "aside")
-    refuses('journal" is missing')
-    (folder / "aside").rename(folder / "journal")
     node.start()
     require("stop the node first" in node.connector("recover").stderr, "a running node is told to recover")
     node.kill()
@@ -80,3 +77,36 @@ def test_an_added_nodes_restart_closes_no_channel(cleanup: ExitStack) -> None:
     cln.resume(cln.payer, cln.payee)
     cln.pay(cln.path, 5_000_000)
     require([it["state"] for it in cln.router.channels()] == ["CHANNELD_NORMAL"] * 2, "a channel is closed")
+
+
+def test_a_start_without_the_connector_is_refused_until_the_node_has_left(cleanup: ExitStack) -> None:
+    cln = Network(BareCluster(cleanup), is_guarded=False)
+    cln.start()
+    payer, router, payee = cln.path
+    secret, identity = (router.home / "hsm_secret").read_bytes(), router.id
+    router.kill()
+    router.guard()
+    router.start()
+    [funding] = cln.open((payer, router))
+    router.kill()
+    database = (router.home / "lightningd.sqlite3").read_bytes()
+    lines, router.lines = router.lines, []
+    require("Invalid mnemonic" in router.refusal(), "it starts with the wrong keys")
+    require((router.home / "lightningd.sqlite3").read_bytes() == database, "its database has changed")
+
+    router.lines = lines
+    router.start()
+    cln.resume(payer)
+    require("is guarded" in router.connector("leave").stderr, "it leaves with a guarded channel")
+    router.rpc("close", payer.id)
+    assert cln.mine_until(lambda: funding in cln.chain.spent, blocks=6)
+    require(
+        cln.mine_until(lambda: router.connector("leave").returncode == 0, 300, step=25), "it cannot leave"
+    )
+    require((router.home / "hsm_secret").read_bytes() == secret, "the secret has changed")
+    router.kill()
+    router.lines = []
+    router.start()
+    require(router.id == identity, "it is another node")
+    cln.open((payee, router))
+    cln.pay([payee, router], 1_000_000)

@@ -6,23 +6,20 @@ CLN_PAYMENTS and CLN_SEED make a longer or another storm.
 import os
 import random
 import signal
-import threading
 import time
 from collections import Counter
-from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from faults.rig.cln.network import FUNDING_SAT, BareCluster, Network, needs_lightningd
-from faults.rig.cln.node import FEE_MSAT, Node
+from faults.rig.cln.network import BareCluster, Network, needs_lightningd
+from faults.rig.cln.traffic import Traffic
 from faults.rig.cluster import ALL
 from faults.rig.verdict import require
-from faults.rig.waiting import PATIENCE, until, within
+from faults.rig.waiting import PATIENCE, within
 
 pytestmark = needs_lightningd
 PAYMENTS = int(os.environ.get("CLN_PAYMENTS", "600"))
 SEED = int(os.environ.get("CLN_SEED", "1"))
-PAYERS_EACH_WAY = 8
 
 
 def kill_the_node(cln: Network, _: random.Random) -> None:
@@ -62,28 +59,10 @@ def test_no_channel_closes_and_the_coins_are_exact(cleanup: ExitStack) -> None:
     cln = Network(BareCluster(cleanup), holds=False)
     cln.open_both()
     payer, router, payee = cln.path
-    dice, is_over = random.Random(SEED), threading.Event()
-    cleanup.callback(is_over.set)
-    done: list[str] = []
+    dice = random.Random(SEED)
+    traffic = Traffic(cln, dice)
+    done = traffic.done
     faults: Counter[str] = Counter()
-
-    def keep_paying(path: Sequence[Node], dice: random.Random) -> None:
-        while not is_over.is_set():
-            try:
-                msat = dice.choice([1_234, 600_001, 3_000_999])
-                invoice = path[-1].invoice(msat) | (
-                    {"payment_secret": "11" * 32} if dice.random() < 0.1 else {}
-                )
-                done.append(path[0].rpc("waitsendpay", cln.send(path, msat, invoice))["payment_hash"])
-            except OSError:
-                time.sleep(0.2)
-
-    paths = [cln.path, cln.path[::-1]] * PAYERS_EACH_WAY
-    payers = [
-        threading.Thread(target=keep_paying, args=(path, random.Random(dice.random()))) for path in paths
-    ]
-    for thread in payers:
-        thread.start()
     while len(done) < PAYMENTS:
         due = len(done) + dice.randrange(1, 120)
         require(within(PATIENCE, lambda: len(done) >= due), f"payments have stopped after {faults}")  # noqa: B023
@@ -92,31 +71,11 @@ def test_no_channel_closes_and_the_coins_are_exact(cleanup: ExitStack) -> None:
         fault(cln, dice)
         payer.connect(router)
         payee.connect(router)
-    is_over.set()
-    cln.resume(payer, payee)
-    for thread in payers:
-        thread.join()
-    until(lambda: not any(one["htlcs"] for node in cln.nodes for one in node.channels()), "the HTLCs to end")
-
-    def paid(sender: Node, receiver: Node) -> list[int]:
-        sent = {one["payment_hash"] for one in sender.rpc("listsendpays", status="complete")["payments"]}
-        invoices = [one for one in receiver.rpc("listinvoices")["invoices"] if one["status"] == "paid"]
-        require(sent == {one["payment_hash"] for one in invoices}, "the two ends differ on a payment")
-        return [one["amount_msat"] for one in invoices]
-
-    there, back = paid(payer, payee), paid(payee, payer)
-    moved = sum(there) - sum(back)
-    due_msat = [
-        FUNDING_SAT * 500 + gain for gain in (moved + FEE_MSAT * len(there), FEE_MSAT * len(back) - moved)
-    ]
-    held = [(router.channel(peer)["state"], router.channel(peer)["to_us_msat"]) for peer in (payer, payee)]
-    require(
-        held == [("CHANNELD_NORMAL", msat) for msat in due_msat], f"the router has {held}, not {due_msat}"
-    )
+    due_msat = traffic.end_and_check_books()
     for peer in (payer, payee):
         router.rpc("close", peer.id)
     assert cln.mine_until(lambda: {cln.up, cln.down} <= cln.chain.spent.keys(), blocks=6, step=1)
     # The two sides' odd millisatoshis make one more satoshi of fee.
     due_sat = due_msat[0] // 1000 - (-due_msat[1] // 1000) - cln.chain.fee(cln.chain.spent[cln.down])
     require(cln.swept() == due_sat, f"{cln.swept()} sat are swept, not {due_sat}")
-    print(f"{len(there) + len(back)} payments through {dict(faults)}")
+    print(f"{len(done)} payments through {dict(faults)}")

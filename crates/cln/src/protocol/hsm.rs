@@ -26,6 +26,8 @@ const UNSIGNED_PART: usize = 258;
 pub enum NodeRequest {
     /// The only one that gets no reply.
     Preinit,
+    /// It comes before the node opens its database, and may take for ever.
+    Init,
     Socket(Client),
     NewChannel {
         dbid: u64,
@@ -37,6 +39,7 @@ pub enum NodeRequest {
         dbid: u64,
     },
     SignAnnouncement {
+        peer: Point,
         dbid: u64,
         announcement: Option<Box<Announcement>>,
     },
@@ -118,6 +121,7 @@ impl NodeRequest {
         let dbid = |r: &mut Reader| r.skip(33)?.u64();
         Some(match r.u16()? {
             99 => Self::Preinit,
+            11 => Self::Init,
             9 => Self::Socket(Client { peer: r.point()?, dbid: r.u64()?, permissions: r.u64()? }),
             30 => Self::NewChannel { dbid: dbid(r)? },
             10 => Self::Basepoints { dbid: dbid(r)? },
@@ -126,7 +130,8 @@ impl NodeRequest {
                 let signed = r.short()?.get(UNSIGNED_PART..)?.try_into().ok();
                 Self::SignAnnouncement {
                     announcement: signed.map(Announcement).map(Box::new),
-                    dbid: dbid(r)?,
+                    peer: r.point()?,
+                    dbid: r.u64()?,
                 }
             }
             5 => Self::SignClose {
@@ -270,6 +275,10 @@ pub mod reply {
             110,
             &[&keys.revocation.0, &keys.payment.0, &keys.htlc.0, &keys.delayed_payment.0, &keys.funding.0],
         )
+    }
+
+    pub fn is_failed_init(reply: &[u8]) -> bool {
+        Reader(reply).u16() == Some(115)
     }
 
     pub fn setup() -> Vec<u8> {

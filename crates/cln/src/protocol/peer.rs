@@ -89,6 +89,13 @@ pub fn has_feature(features: &[u8], even: usize) -> bool {
     features.iter().rev().nth(even / 8).is_some_and(|byte| (byte >> (even % 8)) & 3 != 0)
 }
 
+/// The other is the peer's choice, and could be ours of another channel.
+pub fn our_funding_key(text: &Announcement, peer: Point) -> Point {
+    let (_, &[first, _, first_key, second_key]) =
+        text.0.as_rchunks().1.split_last_chunk().expect("it has four points");
+    Point(if first == peer.0 { second_key } else { first_key })
+}
+
 pub fn announcement(
     chain: [u8; 32],
     short_id: u64,

@@ -1,4 +1,5 @@
-//! What the journal holds. It must outlive a crash, and cannot live in the cluster, which it may have to prove old.
+//! What the journal and the host's notes hold. The journal must outlive a crash, and cannot live in the cluster,
+//! which it may have to prove old.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,16 +17,33 @@ use crate::protocol::peer::BoltId;
 pub struct Header {
     /// The channels that the node had at its first start with the connector. `None` until then.
     pub unguarded: Option<BTreeSet<BoltId>>,
-    pub is_recovery_ordered: bool,
     /// The `cltv_expiry_delta` that the last run stated.
     pub delta: Option<u16>,
-    /// From a recovery on, any unguarded channel may be at a commitment that is revoked.
-    pub has_recovered: bool,
-    /// The unguarded channels that have revoked a commitment since, so that the journal knows their newest again.
-    pub agreed: BTreeSet<BoltId>,
+    pub recovery: Recovery,
 }
 
-impl Header {
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Recovery {
+    #[default]
+    Never,
+    /// Its entries are being written. A part of them could make the old database pass for level.
+    UnderWay,
+    Done,
+}
+
+/// What this host knows, whichever database it starts on.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Notes {
+    pub is_recovery_ordered: bool,
+    /// From a recovery on, any unguarded channel may be at a commitment that is revoked.
+    pub has_recovered: bool,
+    /// The unguarded channels that have revoked a commitment since, so that this host knows their newest again.
+    pub agreed: BTreeSet<BoltId>,
+    /// Until then it knows of no revocation, and only the cluster can show a database to be old.
+    pub has_been_level: bool,
+}
+
+impl Notes {
     pub fn doubts(&self, unguarded: BoltId) -> bool {
         self.has_recovered && !self.agreed.contains(&unguarded)
     }

@@ -1,4 +1,4 @@
-//! Ties the node's database to its bundle, since a journal can be lost or made anew.
+//! Ties the node's database to its bundle.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -24,6 +24,8 @@ impl Node {
             let (last, earlier): (String, BTreeSet<BoltId>) =
                 read().with_context(|| format!("cannot read {KEY:?} in the node's datastore"))?;
             if last == self.bundle_name() {
+                // If the journal is lost, this still tells which channels are not guarded.
+                self.header.lock().unguarded.get_or_insert(earlier);
                 return Ok(true);
             }
             let is_its =
@@ -45,7 +47,15 @@ impl Node {
         self.rpc().await.call("datastore", put).await.map(drop)
     }
 
-    fn bundle_name(&self) -> String {
+    pub async fn untie(&self) -> Result<()> {
+        let rpc = self.rpc().await;
+        if !rpc.list("listdatastore", json!({ "key": KEY }), "datastore").await?.is_empty() {
+            rpc.call("deldatastore", json!({ "key": KEY })).await?;
+        }
+        Ok(())
+    }
+
+    pub fn bundle_name(&self) -> String {
         format!("{} of cluster {}", self.config.identity.member, self.config.identity.cluster)
     }
 }

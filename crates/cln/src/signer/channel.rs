@@ -9,6 +9,7 @@ use channel::{ChannelId, ChannelParams};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::journal::Row;
 use crate::{
     protocol::peer::BoltId,
     rules::guarded::{Guarded, Stage},
@@ -48,6 +49,10 @@ impl Channel {
             self.stage.send_replace(rules.stage());
         }
         result
+    }
+
+    pub fn row(&self) -> Row {
+        Row::Channel(self.with(|rules| rules.entry().clone()).into())
     }
 
     pub fn stage(&self) -> Stage {

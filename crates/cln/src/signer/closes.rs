@@ -29,7 +29,7 @@ impl Node {
             )
             .await?;
         channel.with(|rules| rules.close_signed(&closing, signature));
-        self.write(channel).await;
+        self.write_later(channel);
         Ok(())
     }
 

@@ -34,6 +34,7 @@ pub fn manifest() -> Value {
         ],
         "rpcmethods": [
             { "name": "quorumwatch-channels", "usage": "", "description": "Shows which channels are guarded" },
+            { "name": "quorumwatch-leave", "usage": "", "description": "Lets the node start without the connector" },
             {
                 "name": "quorumwatch-may-settle",
                 "usage": "payment_hash",
@@ -131,6 +132,7 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
         "quorumwatch-preimage" => {
             json!({ "channels": node.save_preimages(vec![preimage(param(&params, "preimage", 0))?], None).await })
         }
+        "quorumwatch-leave" => node.leave().await.map(|()| json!({}))?,
         "quorumwatch-channels" => {
             let channels = node.rpc().await.channels(json!({})).await?;
             json!({ "channels": channels.iter().map(|listed| describe(node, listed)).collect::<Vec<_>>() })

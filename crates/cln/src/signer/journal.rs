@@ -1,233 +1,187 @@
-//! The journal's file.
+//! The journal's rows in the node's datastore, which go wherever its database goes.
+//!
+//! `lightningd` writes them, so none may be awaited while its main loop waits for the signer.
 
 use std::{
-    path::Path,
-    time::{Duration, Instant},
+    collections::{BTreeMap, HashMap},
+    future::pending,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use channel::{ChannelId, Point, Preimage};
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use anyhow::{Context, Result, anyhow};
+use borsh::{BorshDeserialize, BorshSerialize};
+use channel::Preimage;
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncWriteExt, BufReader},
+    net::UnixStream,
+    sync::{mpsc, oneshot},
+};
 
+use super::{json, log, rpc::Rpc};
 use crate::{
-    folder,
     protocol::peer::BoltId,
     rules::entry::{Entry, Header},
 };
 
-/// The names end with the format's number, and the values are in Borsh.
-const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header 2");
-const HEADER_1: TableDefinition<(), &[u8]> = TableDefinition::new("header 1");
-const CHANNELS: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 2");
-const CHANNELS_1: TableDefinition<u64, &[u8]> = TableDefinition::new("channels 1");
-/// Those that the cluster may lack.
-const PREIMAGES: TableDefinition<[u8; 32], ()> = TableDefinition::new("preimages 1");
-/// Our last revoked commitment on each unguarded channel, by the peer and row from which the stock signer derives it.
-const REVOKED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("revoked 1");
-/// The first of ours that the node has had signed there, which it may have published.
-const SIGNED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("signed 1");
-/// The count of each unguarded channel's offers that a majority is known to have.
-const SAVED_OFFERS: TableDefinition<[u8; 32], u64> = TableDefinition::new("saved offers 1");
-const CACHE_BYTES: usize = 16 << 20;
-/// The signer of a node that has just died may still have the file.
-const LAST_RUN_ENDS: Duration = Duration::from_secs(3);
+/// Each row's key begins so. The number is the format's.
+pub const PLACE: [&str; 2] = ["quorumwatch", "journal-1"];
+const MOST_AT_ONCE: usize = 256;
+const NO_SUCH_KEY: i64 = 1200;
+const SHUTTING_DOWN: i64 = -5;
 
-pub struct Journal(Database);
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Row {
+    /// The others count only beside it, so a new journal is written whole or not at all.
+    Header(Header),
+    Channel(Box<Entry>),
+    /// One that the cluster may lack.
+    Preimage(Preimage),
+    /// The count of an unguarded channel's offers that a majority is known to have.
+    SavedOffers(BoltId, u64),
+}
 
-impl Journal {
-    /// Leaves one that exists as it is. Only `setup` makes one, so that a start notices its loss.
-    pub fn create(folder: &Path) -> Result<()> {
-        let path = folder.join(folder::JOURNAL);
-        let create = || {
-            let new = path.with_extension("new");
-            _ = std::fs::remove_file(&new);
-            let database = Database::create(&new)?;
-            wire::inherit_owner(&std::fs::File::open(&new)?, None)?;
-            let change = database.begin_write()?;
-            change.open_table(HEADER)?.insert((), &borsh::to_vec(&Header::default())?[..])?;
-            change.open_table(CHANNELS)?;
-            change.commit()?;
-            anyhow::Ok(std::fs::rename(new, &path)?)
-        };
-        if path.exists() { Ok(()) } else { create().with_context(|| format!("cannot make {path:?}")) }
+impl Row {
+    pub fn name(&self) -> String {
+        match self {
+            Self::Header(_) => "header".into(),
+            Self::Channel(entry) => format!("channel-{}", entry.id),
+            Self::Preimage(preimage) => format!("preimage-{}", hex::encode(preimage.hash().0)),
+            Self::SavedOffers(channel, _) => format!("offers-{channel}"),
+        }
     }
+}
 
-    pub fn open(folder: &Path) -> Result<Self> {
-        let (path, began) = (std::path::absolute(folder.join(folder::JOURNAL))?, Instant::now());
-        ensure!(
-            path.exists(),
-            "{path:?} is missing: put it back, or else run `quorumwatch-cln setup` and `recover`"
-        );
-        loop {
-            match Database::builder().set_cache_size(CACHE_BYTES).open(&path) {
-                Err(DatabaseError::DatabaseAlreadyOpen) if began.elapsed() < LAST_RUN_ENDS => {
-                    std::thread::sleep(LAST_RUN_ENDS / 100)
-                }
-                Err(DatabaseError::DatabaseAlreadyOpen) => bail!("{path:?} is in use: stop the node first"),
-                opened => {
-                    let journal = opened.map_err(Into::into).and_then(Self::migrated);
-                    return journal.with_context(|| format!("cannot open {path:?}"));
-                }
+#[derive(Default)]
+pub struct Contents {
+    pub header: Option<Header>,
+    pub entries: Vec<Entry>,
+    pub preimages: Vec<Preimage>,
+    pub saved_offers: HashMap<BoltId, u64>,
+}
+
+impl FromIterator<Row> for Contents {
+    fn from_iter<I: IntoIterator<Item = Row>>(rows: I) -> Self {
+        let mut all = Self::default();
+        for row in rows {
+            match row {
+                Row::Header(header) => all.header = Some(header),
+                Row::Channel(entry) => all.entries.push(*entry),
+                Row::Preimage(preimage) => all.preimages.push(preimage),
+                Row::SavedOffers(channel, count) => _ = all.saved_offers.insert(channel, count),
             }
         }
-    }
-
-    fn migrated(database: Database) -> Result<Self> {
-        let change = database.begin_write()?;
-        if let Some(old) = change.open_table(HEADER_1)?.get(())? {
-            let (unguarded, is_recovery_ordered, delta) = borsh::from_slice(old.value())?;
-            let header = Header { unguarded, is_recovery_ordered, delta, ..Header::default() };
-            change.open_table(HEADER)?.insert((), &borsh::to_vec(&header)?[..])?;
-        }
-        for row in change.open_table(CHANNELS_1)?.iter()? {
-            let ((id, old), no_points) = (row?, [0; 4]);
-            change.open_table(CHANNELS)?.insert(id.value(), &[old.value(), &no_points].concat()[..])?;
-        }
-        change.delete_table(HEADER_1)?;
-        change.delete_table(CHANNELS_1)?;
-        change.open_table(CHANNELS)?;
-        change.open_table(PREIMAGES)?;
-        change.open_table(REVOKED)?;
-        change.open_table(SIGNED)?;
-        change.open_table(SAVED_OFFERS)?;
-        change.commit()?;
-        Ok(Self(database))
-    }
-
-    pub fn read(&self) -> Result<(Header, Vec<Entry>)> {
-        let view = self.0.begin_read()?;
-        let channels = view.open_table(CHANNELS)?;
-        let entries = channels.iter()?.map(|row| Ok(borsh::from_slice(row?.1.value())?));
-        Ok((header(&view.open_table(HEADER)?)?, entries.collect::<Result<_>>()?))
-    }
-
-    pub fn edit_header(&self, edit: impl FnOnce(&mut Header)) -> Result<()> {
-        commit_with_header(self.0.begin_write()?, edit)
-    }
-
-    /// All or nothing, since a part could make the old database pass for level.
-    pub(super) fn write_recovery(&self, entries: impl IntoIterator<Item = Entry>) -> Result<()> {
-        let change = self.0.begin_write()?;
-        for entry in entries {
-            change.open_table(CHANNELS)?.insert(entry.id.0, &borsh::to_vec(&entry)?[..])?;
-        }
-        commit_with_header(change, |header| header.has_recovered = true)
-    }
-
-    /// Notes that our commitment is to be revoked, unless it may have been published. Returns whether it may be.
-    pub(super) fn revoke(&self, peer: Point, dbid: u64, number: u64) -> Result<bool> {
-        let change = self.0.begin_write()?;
-        let [revoked, signed] = marks(&change, peer, dbid)?;
-        let is_allowed = signed.is_none_or(|signed| number < signed);
-        if is_allowed && revoked < Some(number) {
-            change.open_table(REVOKED)?.insert((peer.0, dbid), number)?;
-            change.commit()?;
-        }
-        Ok(is_allowed)
-    }
-
-    /// Notes that it is to be signed, unless it is revoked. Returns whether it may be.
-    pub(super) fn sign(&self, peer: Point, dbid: u64, number: u64) -> Result<bool> {
-        let change = self.0.begin_write()?;
-        let [revoked, signed] = marks(&change, peer, dbid)?;
-        let is_allowed = revoked < Some(number);
-        if is_allowed && signed.is_none_or(|signed| number < signed) {
-            change.open_table(SIGNED)?.insert((peer.0, dbid), number)?;
-            change.commit()?;
-        }
-        Ok(is_allowed)
-    }
-
-    pub(super) fn saved_offers(&self, channel: BoltId) -> Result<Option<u64>> {
-        Ok(self.0.begin_read()?.open_table(SAVED_OFFERS)?.get(channel.0)?.map(|count| count.value()))
-    }
-
-    pub(super) fn note_saved_offers(&self, channel: BoltId, count: u64) -> Result<()> {
-        let change = self.0.begin_write()?;
-        change.open_table(SAVED_OFFERS)?.insert(channel.0, count)?;
-        Ok(change.commit()?)
-    }
-
-    /// `newest` is called once it is this write's turn, so an older entry never replaces a later one.
-    pub(super) fn write<T>(&self, newest: impl FnOnce() -> (Entry, T)) -> Result<T> {
-        let change = self.0.begin_write()?;
-        let (entry, mark) = newest();
-        change.open_table(CHANNELS)?.insert(entry.id.0, &borsh::to_vec(&entry)?[..])?;
-        change.commit()?;
-        Ok(mark)
-    }
-
-    pub(super) fn preimages(&self) -> Result<Vec<Preimage>> {
-        self.0.begin_read()?.open_table(PREIMAGES)?.iter()?.map(|row| Ok(Preimage(row?.0.value()))).collect()
-    }
-
-    pub(super) fn set_preimages(&self, preimages: &[Preimage], are_kept: bool) -> Result<()> {
-        let change = self.0.begin_write()?;
-        for Preimage(bytes) in preimages {
-            let mut table = change.open_table(PREIMAGES)?;
-            _ = if are_kept { table.insert(bytes, ())? } else { table.remove(bytes)? };
-        }
-        Ok(change.commit()?)
-    }
-
-    pub(super) fn remove(&self, ids: impl IntoIterator<Item = ChannelId>) -> Result<()> {
-        let change = self.0.begin_write()?;
-        for id in ids {
-            change.open_table(CHANNELS)?.remove(id.0)?;
-        }
-        Ok(change.commit()?)
+        all
     }
 }
 
-fn marks(change: &WriteTransaction, peer: Point, dbid: u64) -> Result<[Option<u64>; 2]> {
-    let read =
-        |table| anyhow::Ok(change.open_table(table)?.get((peer.0, dbid))?.map(|number| number.value()));
-    Ok([read(REVOKED)?, read(SIGNED)?])
+pub async fn read(rpc: &Rpc) -> Result<Vec<Row>> {
+    let parse = |row: &Value| {
+        let read = || borsh::from_slice(&hex::decode(row["hex"].as_str()?).ok()?).ok();
+        read().with_context(|| format!("cannot read {} in the node's datastore", row["key"]))
+    };
+    rpc.list("listdatastore", json!({ "key": PLACE }), "datastore").await?.iter().map(parse).collect()
 }
 
-fn commit_with_header(change: WriteTransaction, edit: impl FnOnce(&mut Header)) -> Result<()> {
-    let mut header = header(&change.open_table(HEADER)?)?;
-    edit(&mut header);
-    change.open_table(HEADER)?.insert((), &borsh::to_vec(&header)?[..])?;
-    Ok(change.commit()?)
+/// By name. A row with no value is removed.
+type Changes = BTreeMap<String, Option<Vec<u8>>>;
+type Queued = (Changes, oneshot::Sender<()>);
+
+/// Changes are queued at the call, so a row's older value never replaces a later one. A crash can keep any part of
+/// those that have not been awaited.
+pub struct Journal(mpsc::UnboundedSender<Queued>);
+
+impl Journal {
+    /// A journal that cannot be written stops the node, as its own database would.
+    pub async fn open(rpc: &Rpc) -> Result<Self> {
+        let mut socket = BufReader::new(UnixStream::connect(&rpc.0).await?);
+        // What arrives together then costs the database one commit.
+        json::write(&mut socket, &call("batching", json!({ "enable": true }))).await?;
+        json::read(&mut socket).await?;
+        let (queue, queued) = mpsc::unbounded_channel();
+        tokio::spawn(async {
+            if let Some(cause) = write_all(socket, queued).await {
+                log::stop(anyhow!("cannot write the journal into the node's datastore: {cause}")).await
+            }
+        });
+        Ok(Self(queue))
+    }
+
+    pub fn put<I: IntoIterator<Item = Row>>(&self, rows: I) -> Written {
+        let encode = |row: Row| (row.name(), Some(borsh::to_vec(&row).expect("a vector takes any bytes")));
+        self.queue(rows.into_iter().map(encode).collect())
+    }
+
+    pub fn remove<I: IntoIterator<Item = Row>>(&self, rows: I) -> Written {
+        self.queue(rows.into_iter().map(|row| (row.name(), None)).collect())
+    }
+
+    fn queue(&self, changes: Changes) -> Written {
+        let (done, written) = oneshot::channel();
+        _ = if changes.is_empty() { done.send(()).ok() } else { self.0.send((changes, done)).ok() };
+        Written(written)
+    }
 }
 
-fn header(table: &impl ReadableTable<(), &'static [u8]>) -> Result<Header> {
-    Ok(borsh::from_slice(table.get(())?.context("it has no header")?.value())?)
+/// Dropping it cancels nothing.
+pub struct Written(oneshot::Receiver<()>);
+
+impl Written {
+    /// Returns once the database has committed it, which a node that is stopping never does.
+    pub async fn wait(self) {
+        if self.0.await.is_err() {
+            pending().await
+        }
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use channel::{ChannelParams, Funding, Party, Side, SideSecrets};
-    use redb::backends::InMemoryBackend;
+fn call(method: &str, params: Value) -> Value {
+    // The reply would repeat the value.
+    json!({ "jsonrpc": "2.0", "id": "quorumwatch", "method": method, "params": params, "filter": { "generation": true } })
+}
 
-    use super::*;
-
-    #[test]
-    fn a_journal_of_0_5_opens_whole() -> Result<()> {
-        let database = Database::builder().create_with_backend(InMemoryBackend::new())?;
-        let change = database.begin_write()?;
-        let stored = [&[1, 1, 0, 0, 0][..], &[7; 32], &[1], &[1, 72, 0]].concat();
-        change.open_table(HEADER_1)?.insert((), &stored[..])?;
-        let keys = SideSecrets::from_hash(Side::Holder, blake3::Hasher::new().finalize_xof()).basepoints();
-        let (party, funding) =
-            (Party { keys, to_self_delay: 144 }, Funding { txid: [8; 32], vout: 1, value_sat: 9 });
-        let params = ChannelParams {
-            funding,
-            holder_is_funder: true,
-            holder: party,
-            counterparty: party,
-            limits: None,
+/// Returns why the node has refused a change, or `None` if it is stopping.
+async fn write_all(
+    socket: BufReader<UnixStream>,
+    mut queued: mpsc::UnboundedReceiver<Queued>,
+) -> Option<Value> {
+    let (replies, mut calls) = socket.into_inner().into_split();
+    let (mut replies, mut batch) = (BufReader::new(replies), Vec::new());
+    while queued.recv_many(&mut batch, MOST_AT_ONCE).await > 0 {
+        // Another plugin's hook can reorder calls, so no row has two under way.
+        let (changes, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let mut newest = Changes::new();
+        changes.into_iter().for_each(|changes| newest.extend(changes));
+        let text: String =
+            newest.iter().map(|(name, value)| format!("{}\n\n", change(name, value))).collect();
+        // It reads no more calls while its replies are unread.
+        let hear = async {
+            for _ in 0..newest.len() {
+                let mut reply = json::read(&mut replies).await.map_err(|_| None)?;
+                match reply["error"]["code"].as_i64() {
+                    None if reply["result"].is_object() => {}
+                    Some(NO_SUCH_KEY) => {}
+                    Some(SHUTTING_DOWN) => return Err(None),
+                    _ => return Err(Some(reply["error"]["message"].take())),
+                }
+            }
+            Ok(())
         };
-        // It has no commitment, secret, close or announcement, and is abandoned.
-        let entry = borsh::to_vec(&(ChannelId(3), Some(4u64), &params, vec![5u8], [0u8; 11], true))?;
-        change.open_table(CHANNELS_1)?.insert(3, &entry[..])?;
-        change.commit()?;
+        if let Err(cause) =
+            tokio::try_join!(async { calls.write_all(text.as_bytes()).await.map_err(|_| None) }, hear)
+        {
+            return cause;
+        }
+        waiting.into_iter().for_each(|done| _ = done.send(()));
+    }
+    None
+}
 
-        let (header, entries) = Journal::migrated(Journal::migrated(database)?.0)?.read()?;
-        assert!(matches!(&entries[..], [entry] if entry.is_abandoned && *entry.params == params));
-        assert_eq!(header.unguarded, Some([BoltId([7; 32])].into()));
-        assert_eq!((header.is_recovery_ordered, header.delta, header.has_recovered), (true, Some(72), false));
-        Ok(())
+fn change(name: &str, value: &Option<Vec<u8>>) -> Value {
+    let key = [PLACE[0], PLACE[1], name];
+    match value {
+        Some(value) => {
+            call("datastore", json!({ "key": key, "hex": hex::encode(value), "mode": "create-or-replace" }))
+        }
+        None => call("deldatastore", json!({ "key": key })),
     }
 }

@@ -8,8 +8,12 @@ use channel::Signature;
 
 use super::{bumps::Close, channel::Channel, daemons, log, node::Node};
 use crate::{
-    protocol::hsm::{FALSE_SIGNATURE, NodeRequest, Request, reply},
+    protocol::{
+        Reader,
+        hsm::{self, FALSE_SIGNATURE, NodeRequest, Request, reply},
+    },
     rules::guarded::Stage,
+    secret,
     socket::{Frame, Socket},
 };
 
@@ -36,11 +40,22 @@ async fn answer(
     bytes: Vec<u8>,
     stock: &mut Socket,
 ) -> Option<Vec<Frame>> {
-    let is_guarded = |dbid: &u64| node.slot(*dbid).is_some();
+    let is_guarded = |dbid: &u64| node.slot(*dbid).is_some() || !node.started.initialized();
     let reply = match request {
         NodeRequest::Preinit => {
             stock.sender.send(bytes).await;
             return Some(Vec::new());
+        }
+        NodeRequest::Init => {
+            // First, so that a host with a wrong passphrase takes nothing over.
+            let reply = stock.ask(bytes).await?;
+            secret::take_back();
+            if !reply::is_failed_init(&reply)
+                && let Err(cause) = node.await_turn().await
+            {
+                log::stop(cause).await
+            }
+            reply
         }
         NodeRequest::Socket(client) => {
             let (reply, mut passed) = (stock.ask(bytes).await?, stock.descriptor().await?);
@@ -66,18 +81,31 @@ async fn answer(
         }
         NodeRequest::Forget { dbid } if let Some(channel) = node.in_row(dbid) => {
             channel.with(|rules| rules.edit().is_abandoned = true);
-            node.write(&channel).await;
+            node.write_later(&channel);
             node.payments.lock().forget(channel.bolt_id);
             if channel.stage() == Stage::Open {
                 node.force_close(channel, None);
             }
             stock.ask(bytes).await?
         }
-        NodeRequest::SignAnnouncement { dbid, announcement } if let Some(channel) = node.in_row(dbid) => {
+        NodeRequest::SignAnnouncement { peer, dbid, announcement: Some(text) } if node.is_early() => {
+            let keys = stock.ask(hsm::request::basepoints(peer, dbid)).await?;
+            let (key, reply) = (hsm::basepoints(&mut Reader(&keys[2..]))?.funding, stock.ask(bytes).await?);
+            match node.sign_early_announcement(*text, peer, key).await {
+                Ok(Some(signature)) => reply::announcement(&reply, signature)?,
+                Ok(None) => reply,
+                Err(cause) => log::stop(cause.context("cannot sign a channel's announcement")).await,
+            }
+        }
+        NodeRequest::SignAnnouncement { dbid, announcement, .. } if let Some(channel) = node.in_row(dbid) => {
             reply::announcement(
                 &stock.ask(bytes).await?,
                 node.sign_announcement(channel, *announcement?).await?,
             )?
+        }
+        // The database has not been judged yet. The node asks again once its plugins have started.
+        NodeRequest::SignClose { .. } if !node.started.initialized() => {
+            reply::close_signature(FALSE_SIGNATURE)
         }
         NodeRequest::SignClose { dbid, tx, .. } if let Some(channel) = node.in_row(dbid) => {
             reply::close_signature(sign_close(node, channel, &tx).await)

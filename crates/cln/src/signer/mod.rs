@@ -1,5 +1,6 @@
 //! The process that stands in for `hsmd`, and is the cluster's writer.
 
+mod announcements;
 mod arrivals;
 mod bumps;
 mod bundle;
@@ -11,18 +12,24 @@ mod daemons;
 mod hooks;
 pub mod journal;
 mod json;
+mod leaving;
 mod lightningd;
+mod loading;
 mod log;
+mod migration;
 mod node;
+pub mod notes;
 mod onchaind;
 mod openingd;
 mod openings;
 mod payments;
 mod preimages;
-mod rpc;
+pub mod rpc;
 mod search;
 mod stale_offers;
+pub mod standby;
 mod start;
+mod takeover;
 mod unguarded;
 
 use std::{
@@ -36,7 +43,7 @@ pub use hooks::manifest;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{
-    folder,
+    folder, secret,
     socket::Socket,
     stock::{self, Daemon},
 };
@@ -44,7 +51,7 @@ use crate::{
 pub fn run() -> Result<()> {
     let mut requests = stock::inherited(3)?;
     let lightningd = requests.try_clone()?;
-    let journal = journal::Journal::open(Path::new(folder::NAME))?;
+    let notes = notes::NoteFile::open(Path::new(folder::NAME))?;
     // A restore may have opened it to others.
     std::fs::set_permissions(folder::NAME, Permissions::from_mode(0o700))
         .context("cannot make the connector's folder private")?;
@@ -52,7 +59,7 @@ pub fn run() -> Result<()> {
     let (stock, stocks_end) = UnixStream::pair()?;
     rustix::io::dup2(stocks_end, &mut requests)?;
     // It ends with its socket. It alone keeps the standard input, whose end tells `lightningd` that hsmd is gone.
-    Daemon::Hsmd.command().spawn().context("cannot run the stock hsmd")?;
+    secret::spawn_with_it(Daemon::Hsmd.command()).context("cannot run the stock hsmd")?;
     drop(requests);
     rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
 
@@ -67,7 +74,7 @@ pub fn run() -> Result<()> {
         _ = std::fs::remove_file(&path);
         let listener =
             tokio::net::UnixListener::bind(&path).with_context(|| format!("cannot listen on {path:?}"))?;
-        let node = node::Node::load(journal, Socket::new(stock)?)?;
+        let node = node::Node::load(notes, Socket::new(stock)?)?;
         tokio::spawn(hooks::serve(node, listener, log::start()));
         lightningd::serve(node, Socket::new(lightningd)?).await;
         // As after a crash, which loses nothing.

@@ -9,15 +9,23 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
-    bumps::Published, channel::Channel, journal::Journal, log, openings::Openings, payments::Payments,
+    announcements::Early,
+    bumps::Published,
+    channel::Channel,
+    journal::{Journal, Row, Written},
+    log,
+    notes::NoteFile,
+    openings::Openings,
+    payments::Payments,
     rpc::Rpc,
+    standby::Standby,
 };
 use crate::{
     folder,
     protocol::peer::BoltId,
     rules::{
-        entry::Header,
-        guarded::{Guarded, Stage},
+        entry::{Header, Notes},
+        guarded::Stage,
         settings::Settings,
     },
     socket::Socket,
@@ -25,8 +33,15 @@ use crate::{
 
 pub struct Node {
     pub config: ClientConfig,
-    journal: Journal,
+    pub standby: Option<Standby>,
+    file: NoteFile,
+    pub notes: Mutex<Notes>,
+    /// Set once its rows are loaded. Until then no channel is known to be guarded.
+    pub journal: SetOnce<Journal>,
     pub header: Mutex<Header>,
+    pub early: Early,
+    /// Set once the node may start without the connector, and so must open no guarded channel.
+    pub left: SetOnce<()>,
     /// Set once the node's settings have passed.
     pub lightningd: SetOnce<Lightningd>,
     /// Set once the database is known to be level with the journal. Unguarded channels wait for no more.
@@ -63,17 +78,21 @@ pub enum Slot {
 
 impl Node {
     /// It lives as long as the process.
-    pub fn load(journal: Journal, stock: Socket) -> Result<&'static Self> {
+    pub fn load(file: NoteFile, stock: Socket) -> Result<&'static Self> {
         let config =
             ClientConfig::load(&folder::path(folder::BUNDLE)).context("cannot read the node's bundle")?;
-        let (header, entries) = journal.read().context("cannot read the journal")?;
+        let notes = Mutex::new(file.read().context("cannot read the host's notes")?);
         let (lightningd, started, connecting, writer, level, channels, slots, openings, payments, chores) =
             Default::default();
-        let header = Mutex::new(header);
         let node = Self {
             config,
-            journal,
-            header,
+            standby: Standby::read()?,
+            file,
+            notes,
+            journal: SetOnce::new(),
+            header: Mutex::default(),
+            early: Early::default(),
+            left: SetOnce::new(),
             lightningd,
             started,
             connecting,
@@ -88,7 +107,6 @@ impl Node {
             stock: stock.into(),
             published: Mutex::default(),
         };
-        entries.into_iter().for_each(|entry| node.insert(&Channel::new(Guarded::from_journal(entry))));
         Ok(Box::leak(Box::new(node)))
     }
 
@@ -124,28 +142,44 @@ impl Node {
         &self.lightningd.wait().await.rpc
     }
 
-    /// A journal that cannot be written stops the node, as its own database would.
-    pub async fn journal<T: Send + 'static>(
+    /// A file that cannot be written stops the node, as its own database would.
+    pub async fn file<T: Send + 'static>(
         &'static self,
-        work: impl FnOnce(&Journal) -> Result<T> + Send + 'static,
+        work: impl FnOnce(&NoteFile) -> Result<T> + Send + 'static,
     ) -> T {
-        match tokio::task::spawn_blocking(|| work(&self.journal)).await.expect("a panic ends the process") {
+        match tokio::task::spawn_blocking(|| work(&self.file)).await.expect("a panic ends the process") {
             Ok(done) => done,
-            Err(error) => log::stop(error.context("cannot write the journal")).await,
+            Err(error) => log::stop(error.context("cannot keep the host's notes")).await,
         }
     }
 
-    pub async fn edit_header(&'static self, edit: impl FnOnce(&mut Header) + Clone + Send + 'static) {
+    pub async fn edit_notes(&'static self, edit: impl FnOnce(&mut Notes) + Clone + Send + 'static) {
         let written = edit.clone();
-        self.journal(|journal| journal.edit_header(written)).await;
-        edit(&mut self.header.lock());
+        self.file(|file| file.edit(written)).await;
+        edit(&mut self.notes.lock());
     }
 
-    pub async fn write(&'static self, channel: &Arc<Channel>) {
-        let source = channel.clone();
-        let edits =
-            self.journal(move |journal| journal.write(|| source.with(|rules| rules.to_write()))).await;
+    pub fn journal(&self) -> &Journal {
+        self.journal
+            .get()
+            .expect("no channel is known, and no daemon is answered, before the rows are loaded")
+    }
+
+    pub fn edit_header(&self, edit: impl FnOnce(&mut Header)) -> Written {
+        let mut header = self.header.lock();
+        edit(&mut header);
+        self.journal().put([Row::Header(header.clone())])
+    }
+
+    pub async fn write(&self, channel: &Channel) {
+        let (entry, edits) = channel.with(|rules| rules.to_write());
+        self.journal().put([Row::Channel(entry.into())]).wait().await;
         channel.with(|rules| rules.written(edits));
+    }
+
+    /// For a caller that `lightningd` waits for.
+    pub fn write_later(&self, channel: &Channel) {
+        self.journal().put([channel.row()]);
     }
 
     /// Sends a request until it succeeds or is refused for good. A node that is fenced must not act on that.

@@ -93,7 +93,7 @@ fn predates_a_recovery(node: &Node, guarded: Option<&Channel>, preimage: Preimag
     let sources = node.payments.lock().with_hash(preimage.hash());
     let is_recovered = sources.iter().any(|one| {
         let is_stored = node.payments.lock().stored_at_start.contains(&(one.channel, one.id));
-        is_stored && node.guarded(one.channel).is_none() && node.header.lock().doubts(one.channel)
+        is_stored && node.guarded(one.channel).is_none() && node.notes.lock().doubts(one.channel)
     });
     guarded.map_or(is_recovered, |channel| channel.with(|rules| rules.entry().is_abandoned))
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::Address;
-use channel::{Announcement, Basepoints, Secret, Signature};
+use channel::{Basepoints, Secret};
 use client::{BackupState, ChannelKeys, Limits};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -60,6 +60,7 @@ impl Node {
     }
 
     pub fn terms(&self) -> Result<Terms> {
+        ensure!(!self.left.initialized(), "no channel can be opened until the node restarts");
         let terms = self.level.get().and_then(|()| self.openings.terms.lock().clone());
         terms.context("no channel can be opened until the signer's cluster has answered")
     }
@@ -106,31 +107,11 @@ impl Node {
             Some(channel) if channel.with(|rules| rules.holder_number().is_some()) => return,
             Some(channel) if channel.with(|rules| rules.is_in_cluster()) => self.force_close(channel, None),
             Some(channel) => {
-                tokio::spawn(async move {
-                    let id = channel.id;
-                    self.journal(move |journal| journal.remove([id])).await;
-                    self.channels.lock().remove(&channel.bolt_id);
-                });
+                self.journal().remove([channel.row()]);
+                self.channels.lock().remove(&channel.bolt_id);
             }
             None => {}
         }
         self.slots.lock().remove(&dbid);
-    }
-
-    /// Any one replica signs it. A false signature would close the channel, so with none this waits.
-    pub async fn sign_announcement(
-        &'static self,
-        channel: Arc<Channel>,
-        text: Announcement,
-    ) -> Option<Signature> {
-        let known = channel.with(|rules| rules.entry().announcement).filter(|(known, _)| *known == text);
-        if let Some((_, signature)) = known {
-            return Some(signature);
-        }
-        let connecting = self.connecting.wait().await;
-        let signature = client::insist(|| connecting.sign_announcement(channel.id, text)).await.ok()?;
-        channel.with(|rules| rules.edit().announcement = Some((text, signature)));
-        self.write(&channel).await;
-        Some(signature)
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use channel::{Htlc, PaymentHash, Preimage};
 use serde_json::json;
 
-use super::node::Node;
+use super::{journal::Row, node::Node};
 use crate::{
     protocol::{
         listing::{Listed, Phase},
@@ -33,6 +33,8 @@ pub struct Payments {
     pub earned: HashMap<Key, Preimage>,
     pub stored_at_start: HashSet<Key>,
     pub receipts: Receipts,
+    /// As the journal has them.
+    pub saved_offers: HashMap<BoltId, u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -96,7 +98,7 @@ impl Node {
             let listed = self.rpc().await.channel(channel).await?;
             let count = listed.out_payments_offered;
             // A reconnect sends an offer again, perhaps in an outage.
-            if self.journal(move |journal| journal.saved_offers(channel)).await >= Some(count) {
+            if self.payments.lock().saved_offers.get(&channel) >= Some(&count) {
                 return Ok(());
             }
             self.level.wait().await;
@@ -105,7 +107,8 @@ impl Node {
                 writer.put_value(id, bytes.into())
             });
             put.await?;
-            self.journal(move |journal| journal.note_saved_offers(channel, count)).await;
+            self.journal().put([Row::SavedOffers(channel, count)]).wait().await;
+            self.payments.lock().saved_offers.insert(channel, count);
             anyhow::Ok(())
         };
         while let Err(error) = save().await {
@@ -127,7 +130,7 @@ impl Node {
         );
         let is_crossing = sources.iter().any(|source| self.guarded(source.channel).is_some() != is_guarded);
         ensure!(
-            !(is_crossing && self.header.lock().has_recovered),
+            !(is_crossing && self.notes.lock().has_recovered),
             "since the recovery, an unguarded channel may be out of date"
         );
         if sources.iter().any(|source| is_guarded || self.guarded(source.channel).is_some()) {
@@ -192,7 +195,7 @@ impl Node {
 
     /// Whether it is paid onward on a closing channel of which the database is not known to be old.
     pub fn is_paid_by_a_close(&self, incoming: &Incoming) -> bool {
-        let has_recovered = self.header.lock().has_recovered;
+        let has_recovered = self.notes.lock().has_recovered;
         !has_recovered
             && self.closing().iter().any(|channel| {
                 channel.with(|rules| {

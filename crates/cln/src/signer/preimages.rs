@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{channel::Channel, journal::Journal, node::Node, payments::LOOK_AGAIN_AFTER};
+use super::{channel::Channel, journal::Row, node::Node, payments::LOOK_AGAIN_AFTER};
 use crate::{protocol::listing::Hex, rules::receipts::Key};
 
 const SCATTER_EVERY: Duration = Duration::from_secs(1);
@@ -64,12 +64,9 @@ impl Node {
         if preimages.is_empty() {
             return;
         }
-        let keep = async move {
-            let kept = preimages.clone();
-            self.journal(move |journal| journal.set_preimages(&kept, true)).await;
-            tokio::spawn(self.save_kept(preimages));
-        };
-        _ = tokio::spawn(keep).await;
+        let written = self.journal().put(preimages.iter().copied().map(Row::Preimage));
+        tokio::spawn(self.save_kept(preimages));
+        written.wait().await;
     }
 
     /// Returns once a replica has it for each guarded channel that it can claim an HTLC of. The journal's disk may be lost.
@@ -92,8 +89,8 @@ impl Node {
     }
 
     /// Saves what the last run may not have: the journal's preimages, and those of the node's paid invoices.
-    pub async fn save_missed_preimages(&'static self) {
-        self.save_kept(self.journal(Journal::preimages).await).await;
+    pub async fn save_missed_preimages(&'static self, kept: Vec<Preimage>) {
+        self.save_kept(kept).await;
         let mut hashes = HashSet::new();
         for channel in self.all() {
             channel.with(|rules| hashes.extend(rules.received().map(|htlc| htlc.payment_hash)));
@@ -130,7 +127,7 @@ impl Node {
             }
         };
         tokio::select! { () = save => {}, () = scatter => {} }
-        self.journal(move |journal| journal.set_preimages(&preimages, false)).await;
+        self.journal().remove(preimages.into_iter().map(Row::Preimage));
     }
 
     fn receivers(&self, hash: PaymentHash) -> HashSet<ChannelId> {

@@ -3,14 +3,13 @@
 use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
-    path::Path,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
 use channel::{Direction, Point};
-use client::{ClientConfig, ConnectError, Error, Refusal, Succession, Writer};
+use client::{Error, Refusal, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
@@ -18,24 +17,25 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     channel::Channel,
+    loading::Loaded,
     log,
     node::{Lightningd, Node, Slot},
     payments::Incoming,
     rpc::Rpc,
 };
 use crate::{
-    folder,
     protocol::{
         listing::{Hex, Listed, Phase},
         peer::BoltId,
     },
     rules::{
-        entry::Entry,
+        entry::{Entry, Recovery},
         guarded::{Guarded, Stage},
         refunds::Arrival,
         settings::Settings,
         standing,
     },
+    secret,
 };
 
 /// Channels read at once. Well under what one writer admits.
@@ -44,12 +44,9 @@ pub const AT_ONCE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For a start that cannot do without it. `lightningd` gives a plugin 60 s.
 const UTMOST_PATIENCE: Duration = Duration::from_secs(50);
-const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-const FENCED: &str = "the cluster has another writer, or this node's folder is a copy: stop any other node, and \
-                      run `quorumwatch-cln takeover`";
-
-type Listing = HashMap<BoltId, Listed>;
+pub type Listing = HashMap<BoltId, Listed>;
 type Survey = Vec<(Arc<Channel>, Arc<client::Channel>)>;
 
 impl Node {
@@ -65,41 +62,60 @@ impl Node {
     }
 
     pub async fn start(&'static self, rpc: Rpc) -> Result<()> {
-        let (cluster, header) = (&self.config.cluster, self.header.lock().clone());
+        let cluster = &self.config.cluster;
         let configs = rpc.call("listconfigs", json!({})).await?;
         let settings = Settings::check(&configs["configs"], cluster.network, &cluster.limits)?;
         let Hex(id) = Hex::deserialize(&rpc.call("getinfo", json!({})).await?["id"])?;
         let listing: Listing =
             rpc.channels(json!({})).await?.into_iter().map(|one| (one.id(), one)).collect();
         _ = self.lightningd.set(Lightningd { rpc, id: Point(id), settings });
+        let loaded = self.load_journal(&listing).await?;
+        let (kept, need) = (loaded.preimages.clone(), self.need_of_cluster(&loaded));
         let is_tied = self.check_tie(&listing).await?;
-        self.adopt_rows(&listing);
         incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming, Arrival::Earlier));
         self.payments.lock().stored_at_start.extend(incoming(&listing).map(|one| (one.channel, one.id)));
 
-        // Until a first start or a recovery has heard the cluster, it cannot tell which channels are guarded.
-        let needs_cluster = header.unguarded.is_none() || header.is_recovery_ordered;
-        if !needs_cluster {
+        if need.is_none() {
             self.compare_with_journal(&listing).map_err(old_state)?;
         }
         tokio::spawn(async move {
-            if let Err(cause) = self.get_level(listing, is_tied).await {
+            if let Err(cause) = self.get_level(listing, loaded, is_tied).await {
                 log::stop(cause).await
             }
         });
-        if timeout(if needs_cluster { UTMOST_PATIENCE } else { PATIENCE }, self.level.wait()).await.is_err() {
-            ensure!(!needs_cluster, "the first start, and a recovery, need a majority of the cluster");
+        if timeout(if need.is_some() { UTMOST_PATIENCE } else { PATIENCE }, self.level.wait()).await.is_err()
+        {
+            need.map_or(Ok(()), |need| Err(anyhow!("{need} needs a majority of the cluster")))?;
             tracing::warn!("the cluster has not answered, so the guarded channels wait");
         }
         _ = self.started.set(());
-        tokio::spawn(self.save_missed_preimages());
+        self.early.end();
+        tokio::spawn(self.save_missed_preimages(kept));
+        tokio::spawn(self.stop_if_hung());
         tokio::spawn(self.do_chores());
         tokio::spawn(self.tell_tips());
         Ok(())
     }
 
+    /// What keeps this start from going on without the cluster, if anything does.
+    fn need_of_cluster(&self, loaded: &Loaded) -> Option<&'static str> {
+        let needs = [
+            (self.is_recovery_due(), "a recovery"),
+            // It cannot tell yet which channels are guarded, or whether an earlier release's journal is the newest.
+            (!loaded.is_stored || self.header.lock().unguarded.is_none(), "the first start"),
+            // Nothing on this host would keep an unguarded channel's revoked commitment from being signed.
+            (!self.notes.lock().has_been_level, "a start with a new folder"),
+            (self.standby.is_some(), "a standby"),
+        ];
+        needs.into_iter().find_map(|(holds, need)| holds.then_some(need))
+    }
+
+    fn is_recovery_due(&self) -> bool {
+        self.notes.lock().is_recovery_ordered || self.header.lock().recovery == Recovery::UnderWay
+    }
+
     /// A row may have been given out twice, and belongs to the channel that the database lists.
-    fn adopt_rows(&self, listing: &Listing) {
+    pub fn adopt_rows(&self, listing: &Listing) {
         let mut listed = self.all();
         listed.retain(|channel| listing.contains_key(&channel.bolt_id));
         let row =
@@ -123,7 +139,7 @@ impl Node {
         Ok(())
     }
 
-    async fn get_level(&'static self, listing: Listing, is_tied: bool) -> Result<()> {
+    async fn get_level(&'static self, listing: Listing, loaded: Loaded, is_tied: bool) -> Result<()> {
         let writer = self.connect(&listing).await?;
         let events = writer.events();
         self.check_bundle(&listing).await?;
@@ -136,11 +152,12 @@ impl Node {
         let backup = if has_pruned { self.rpc().await.backup().await? } else { HashMap::new() };
 
         let compare = || {
+            ensure!(self.header.lock().recovery != Recovery::UnderWay, "a recovery was cut short");
             self.compare_with_journal(&listing)?;
             if let Some((stranger, _)) = strangers.first() {
                 bail!("the journal lacks channel {}, which the cluster has", stranger.bolt_id);
             }
-            if !self.header.lock().has_recovered {
+            if !self.notes.lock().has_recovered {
                 listing.values().try_for_each(|listed| self.payments.lock().receipts.check(listed))?;
             }
             survey.iter().try_for_each(|(channel, record)| {
@@ -148,30 +165,24 @@ impl Node {
                 channel.with(|rules| standing::check(rules.entry(), listed, backed, record))
             })
         };
-        if let Err(cause) = compare() {
-            if !self.header.lock().is_recovery_ordered {
+        let (verdict, is_recovery_due) = (compare(), self.is_recovery_due());
+        let recovers = verdict.is_err();
+        if let Err(cause) = verdict {
+            if !is_recovery_due {
                 return Err(old_state(cause));
             }
             tracing::warn!("closing every guarded channel, since {cause}");
             survey.extend(strangers);
             self.recover(&survey, &listing).await?;
         }
-        let unguarded: Vec<_> = listing.keys().copied().filter(|id| self.guarded(*id).is_none()).collect();
-        self.edit_header(|header| {
-            if header.is_recovery_ordered {
-                header.agreed.clear();
-            }
-            // None is dropped, or a start on an old database would make the newest look wrong.
-            header.unguarded.get_or_insert_default().extend(unguarded);
-            header.is_recovery_ordered = false;
-        })
-        .await;
+        secret::seal(&self.bundle_name())?;
+        self.store_journal(loaded, &listing, recovers, is_recovery_due).await;
         if !is_tied {
             self.tie_to_bundle().await?;
         }
 
         self.note_earned(&survey, &listing);
-        self.drop_finished(&mut survey, &listing).await;
+        self.drop_finished(&mut survey, &listing);
         let resumed: Vec<_> = survey
             .iter()
             .map(|(channel, record)| self.resume(channel, record, listing.get(&channel.bolt_id)))
@@ -186,41 +197,18 @@ impl Node {
         Ok(())
     }
 
-    /// Takes over only from this node's own earlier runs, so that a node which was replaced cannot come back.
     async fn connect(&'static self, listing: &Listing) -> Result<Writer> {
         // A forward that the last run took under a lower delta may not have been saved yet.
         let has_offers = listing.values().any(|listed| listed.htlcs(Direction::Offered).next().is_some());
         let earlier = self.header.lock().delta.filter(|_| has_offers);
         let delta = self.lightningd.wait().await.settings.delta.min(earlier.unwrap_or(u16::MAX));
-        self.edit_header(move |header| header.delta = Some(delta)).await;
+        // It is written before the start is level, and so before any forward.
+        self.header.lock().delta = Some(delta);
 
-        let tenure = folder::tenure(Path::new(folder::NAME));
-        let (mut succession, config) =
-            (tenure.begin()?, ClientConfig { cltv_expiry_delta: Some(delta), ..self.config.clone() });
-        // A gateway's first run may replace a writer with no mark, which here would be another node.
-        succession.only_after.iter_mut().for_each(|marks| marks.retain(|mark| *mark != Succession::UNMARKED));
-        let (mark, connecting) = (succession.mark, tenure.connect(&config, succession)?);
-        _ = self.connecting.set(connecting.clone());
-        let mut reported = String::new();
-        let writer = loop {
-            match connecting.connected().await {
-                Err(ConnectError::Cluster { cause: Error::Fenced, .. }) => bail!(FENCED),
-                Err(ref error @ ConnectError::Cluster { ref cause, .. }) if cause.is_transient() => {
-                    if std::mem::replace(&mut reported, error.to_string()) != reported {
-                        tracing::warn!("waiting for the cluster: {error}");
-                    }
-                    sleep(CONNECT_AGAIN_AFTER).await;
-                }
-                connected => break connected?,
-            }
-        };
-        tenure.note_serving(mark)?;
+        let writer = self.take_over().await?;
+        writer.set_cltv_expiry_delta(delta);
         client::insist(|| writer.ask_before_forwarding()).await?;
         _ = self.writer.set(writer.clone());
-        tokio::spawn(async {
-            self.writer.wait().await.finished().await;
-            log::stop(anyhow!("another node has taken the cluster over, so this one stops")).await
-        });
         Ok(writer)
     }
 
@@ -240,7 +228,7 @@ impl Node {
 
     async fn note_if_stalled(&'static self) -> Infallible {
         for channel in self.all().iter().cycle() {
-            sleep(CONNECT_AGAIN_AFTER).await;
+            sleep(LOOK_AGAIN_AFTER).await;
             if self.writer.wait().await.view(channel.id).await.is_ok_and(|view| view.awaits_replica) {
                 _ = self.stalled.set(());
                 break;
@@ -307,9 +295,6 @@ impl Node {
             });
             self.channels.lock().insert(channel.bolt_id, channel.clone());
         }
-        let entries = self.all().into_iter().map(|channel| channel.with(|rules| rules.entry().clone()));
-        self.journal(|journal| journal.write_recovery(entries)).await;
-        self.header.lock().has_recovered = true;
         self.adopt_rows(listing);
         Ok(())
     }
@@ -336,14 +321,14 @@ impl Node {
     }
 
     /// An entry goes once neither the database nor the cluster has its channel.
-    async fn drop_finished(&'static self, survey: &mut Survey, listing: &Listing) {
+    fn drop_finished(&self, survey: &mut Survey, listing: &Listing) {
         let finished: Survey = survey
             .extract_if(.., |(channel, record)| {
                 record.current().is_none() && !listing.contains_key(&channel.bolt_id)
             })
             .collect();
         finished.iter().for_each(|(channel, _)| _ = self.channels.lock().remove(&channel.bolt_id));
-        self.journal(move |journal| journal.remove(finished.iter().map(|(channel, _)| channel.id))).await;
+        self.journal().remove(finished.iter().map(|(channel, _)| channel.row()));
     }
 
     async fn resume(

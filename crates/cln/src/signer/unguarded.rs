@@ -14,16 +14,16 @@ impl Node {
         channel: Option<BoltId>,
         number: u64,
     ) -> Result<()> {
-        let is_allowed = self.journal(move |journal| journal.revoke(client.peer, client.dbid, number)).await;
+        let is_allowed = self.file(move |file| file.revoke(client.peer, client.dbid, number)).await;
         ensure!(is_allowed, "the node may have published commitment {number}, so close this channel again");
-        if let Some(channel) = channel.filter(|id| self.header.lock().doubts(*id)) {
-            self.edit_header(move |header| _ = header.agreed.insert(channel)).await;
+        if let Some(channel) = channel.filter(|id| self.notes.lock().doubts(*id)) {
+            self.edit_notes(move |notes| _ = notes.agreed.insert(channel)).await;
         }
         Ok(())
     }
 
     /// Before the signature leaves it.
     pub async fn admits_close(&'static self, peer: Point, dbid: u64, number: u64) -> bool {
-        self.journal(move |journal| journal.sign(peer, dbid, number)).await
+        self.file(move |file| file.sign(peer, dbid, number)).await
     }
 }

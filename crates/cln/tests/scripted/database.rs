@@ -8,7 +8,10 @@ use std::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bitcoin::{Network, Psbt, Transaction, consensus::encode::serialize_hex, constants::genesis_block};
 use channel::{ChannelParams, Commitment, Direction, Htlc, Preimage};
-use quorumwatch_cln::protocol::{message, peer::BoltId, short};
+use quorumwatch_cln::{
+    protocol::{message, peer::BoltId, short},
+    signer::journal,
+};
 use serde_json::{Value, json};
 
 pub const PEER: [u8; 33] = [2; 33];
@@ -19,7 +22,10 @@ pub struct Database {
     pub forwards: Vec<Value>,
     pub coins: Vec<Value>,
     pub invoices: Vec<Value>,
-    pub datastore: Option<Value>,
+    /// Each value is in hex.
+    pub datastore: BTreeMap<Vec<String>, String>,
+    /// The node dies once it has taken so many more changes to the datastore.
+    pub changes_left: Option<usize>,
     /// What the wallet was last asked to sign.
     pub to_sign: Option<Psbt>,
     pub closed: Vec<Value>,
@@ -146,11 +152,17 @@ impl Row {
 }
 
 impl Database {
+    pub fn journal(&self) -> Vec<journal::Row> {
+        let rows = self.datastore.iter().filter(|(key, _)| key[..2] == journal::PLACE);
+        rows.map(|(_, row)| borsh::from_slice(&hex::decode(row).unwrap()).unwrap()).collect()
+    }
+
     /// `config` is what `setup` has printed.
     pub fn answer(&mut self, method: &str, params: &Value, config: &str) -> Value {
         let matching = |rows: Vec<Value>, key: &str| -> Vec<_> {
             rows.into_iter().filter(|row| params[key].is_null() || row[key] == params[key]).collect()
         };
+        let key = || serde_json::from_value::<Vec<String>>(params["key"].clone()).expect("a key is a list");
         match method {
             _ if method == self.fails => Value::Null,
             "listconfigs" => json!({ "configs": configs(&[config, self.later_lines].concat()) }),
@@ -169,8 +181,21 @@ impl Database {
                 block.txdata.extend(self.tip.iter().filter(|_| params["height"] == self.height).cloned());
                 json!({ "block": serialize_hex(&block) })
             }
-            "listdatastore" => json!({ "datastore": self.datastore.as_slice() }),
-            "datastore" => self.datastore.insert(params.clone()).clone(),
+            "listdatastore" => {
+                let is_under = |name: &[String]| name == key() || name[..name.len() - 1] == key();
+                let rows = self.datastore.iter().filter(|(name, _)| is_under(name));
+                json!({ "datastore": Vec::from_iter(rows.map(|(key, hex)| json!({ "key": key, "hex": hex }))) })
+            }
+            "datastore" | "deldatastore" if self.changes_left == Some(0) => Value::Null,
+            "datastore" | "deldatastore" => {
+                self.changes_left = self.changes_left.map(|left| left - 1);
+                match params["hex"].as_str() {
+                    Some(hex) => self.datastore.insert(key(), hex.to_owned()),
+                    None => self.datastore.remove(&key()),
+                };
+                json!({})
+            }
+            "batching" => json!({}),
             "feerates" => json!({ "perkw": { "estimates": [{ "feerate": 7_500 }] } }),
             "newaddr" => json!({ "bech32": self.coins[0]["address"] }),
             "listfunds" => json!({ "outputs": self.coins }),

@@ -4,10 +4,7 @@ use std::{
     collections::HashMap,
     fs::{self, File},
     io::{BufReader, Write},
-    os::unix::{
-        fs::PermissionsExt,
-        net::{UnixListener, UnixStream},
-    },
+    os::unix::{fs::PermissionsExt, net::UnixStream},
     path::PathBuf,
     process::{Child, Command},
     sync::Arc,
@@ -22,14 +19,17 @@ use lab::Cluster;
 use ldk_rig::scene::resent;
 use parking_lot::Mutex;
 use quorumwatch_cln::{protocol::message, stock::TESTED_VERSIONS};
-use serde_json::{Deserializer, Value, json};
+use serde_json::{Value, json};
 use trace::Op;
 
 use crate::{
     channels::Channeld,
     database::{Database, Row},
+    rpc::{Rpc, read},
     wire::{PATIENCE, Wire, until},
 };
+
+pub const SECRET: [u8; 32] = [6; 32];
 
 pub struct Node {
     pub cluster: Arc<Cluster>,
@@ -41,13 +41,16 @@ pub struct Node {
     pub database: Arc<Mutex<Database>>,
     pub daemons: HashMap<u64, Channeld>,
     pub mined: Vec<Transaction>,
+    /// What `setup` has printed.
+    config: String,
     run: Option<Run>,
 }
 
 struct Run {
     signer: Child,
     requests: Wire,
-    plugin: BufReader<UnixStream>,
+    plugin: Option<BufReader<UnixStream>>,
+    _rpc: Rpc,
 }
 
 impl Drop for Run {
@@ -59,7 +62,8 @@ impl Drop for Run {
 #[derive(Clone)]
 pub struct Backup {
     pub database: Database,
-    pub journal: Vec<u8>,
+    /// The host's file, if it has one yet.
+    pub notes: Option<Vec<u8>>,
 }
 
 impl Node {
@@ -91,20 +95,13 @@ impl Node {
             database,
             daemons: HashMap::new(),
             mined: Vec::new(),
+            config: String::new(),
             run: None,
         };
         let bundle = format!("--dir={}", node.bundle.display());
         let config = node.command(&["setup", &bundle, &format!("--lightningd={}", lightningd.display())])?;
-        let (listener, database) = (UnixListener::bind(node.home.join("rpc"))?, node.database.clone());
-        std::thread::spawn(move || {
-            for mut socket in listener.incoming().flatten() {
-                let Some(call) = read(&socket) else { continue };
-                let result =
-                    database.lock().answer(call["method"].as_str().unwrap(), &call["params"], &config);
-                _ = socket.write_all(format!("{}\n\n", json!({ "result": result })).as_bytes());
-            }
-        });
-        Ok(node)
+        fs::write(node.home.join("hsm_secret"), SECRET)?;
+        Ok(Self { config, ..node })
     }
 
     pub fn command(&self, words: &[&str]) -> Result<String> {
@@ -116,16 +113,33 @@ impl Node {
 
     /// The error is what the signer has said.
     pub fn start(&mut self) -> Result<()> {
+        self.launch()?;
+        self.await_turn(PATIENCE)?;
+        self.start_plugin()
+    }
+
+    /// As far as asking for `hsmd_init`.
+    pub fn launch(&mut self) -> Result<()> {
         self.kill();
-        let (mut requests, signers_end) = Wire::pair()?;
+        let (requests, signers_end) = Wire::pair()?;
+        let _rpc = Rpc::listen(self.home.join("rpc"), &self.database, &self.config)?;
         let mut command = Command::new("sh");
         command.args(["-c", "exec quorumwatch/lightning_hsmd 3<&0 </dev/null"]).current_dir(&self.home);
         let signer = command.stdin(signers_end).stderr(File::create(self.home.join("said"))?).spawn()?;
-        drop(command);
-        requests.ask(message(11, &[])).with_context(|| self.said())?;
+        requests.send(message(11, &[]));
+        self.run = Some(Run { signer, requests, plugin: None, _rpc });
+        Ok(())
+    }
+
+    /// The node would open its database next. Returns the secret that the stock signer has read.
+    pub fn await_turn(&mut self, patience: Duration) -> Result<Vec<u8>> {
+        Ok(self.signer().hear_within(patience).with_context(|| self.said())?.split_off(2))
+    }
+
+    pub fn start_plugin(&mut self) -> Result<()> {
         let plugin = UnixStream::connect(self.home.join("quorumwatch/signer.sock"))?;
         plugin.set_read_timeout(Some(PATIENCE))?;
-        self.run = Some(Run { signer, requests, plugin: BufReader::new(plugin) });
+        self.run.as_mut().context("the node is not running")?.plugin = Some(BufReader::new(plugin));
         self.hook("init", json!({ "configuration": { "rpc-file": "rpc" } }))
             .map(drop)
             .with_context(|| self.said())
@@ -147,7 +161,7 @@ impl Node {
         self.run.as_mut().is_none_or(|run| matches!(run.signer.try_wait(), Ok(Some(_))))
     }
 
-    fn said(&self) -> String {
+    pub fn said(&self) -> String {
         fs::read_to_string(self.home.join("said")).unwrap_or_default()
     }
 
@@ -162,12 +176,14 @@ impl Node {
     }
 
     pub fn hook(&mut self, method: &str, params: impl std::fmt::Display) -> Result<Value> {
-        let plugin = &mut self.run.as_mut().context("the node is not running")?.plugin;
+        let plugin =
+            self.run.as_mut().and_then(|run| run.plugin.as_mut()).context("the node is not running")?;
         let call = format!(r#"{{"id":1,"method":"{method}","params":{params}}}"#);
         write!(plugin.get_ref(), "{call}\n\n")?;
         loop {
             let mut reply = read(&mut *plugin).context("the plugin has died")?;
             if reply["id"] == 1 {
+                ensure!(reply["error"].is_null(), "{}", reply["error"]["message"]);
                 return Ok(reply["result"].take());
             }
         }
@@ -187,16 +203,26 @@ impl Node {
 
     /// While the signer is idle.
     pub fn backup(&self) -> Result<Backup> {
-        Ok(Backup {
-            database: self.database.lock().clone(),
-            journal: fs::read(self.home.join("quorumwatch/journal"))?,
-        })
+        Ok(Backup { database: self.database.lock().clone(), notes: fs::read(self.notes()).ok() })
     }
 
     pub fn restore(&mut self, backup: &Backup) -> Result<()> {
         self.kill();
         *self.database.lock() = backup.database.clone();
-        Ok(fs::write(self.home.join("quorumwatch/journal"), &backup.journal)?)
+        _ = fs::remove_file(self.notes());
+        Ok(backup.notes.iter().try_for_each(|notes| fs::write(self.notes(), notes))?)
+    }
+
+    pub fn notes(&self) -> PathBuf {
+        self.home.join("quorumwatch/journal")
+    }
+
+    /// Another host on the same database, with only the bundle and a copy of the secret.
+    pub fn other_host(&self, name: &str) -> Result<Self> {
+        let mut other = Self::new(&self.cluster, self.home.with_file_name(name))?;
+        fs::copy(self.home.join("hsm_secret"), other.home.join("hsm_secret"))?;
+        other.database = self.database.clone();
+        Ok(other)
     }
 
     pub fn cluster_id(&self, dbid: u64) -> Result<ChannelId> {
@@ -270,8 +296,4 @@ impl Node {
         }
         Ok(())
     }
-}
-
-fn read(from: impl std::io::Read) -> Option<Value> {
-    Deserializer::from_reader(from).into_iter().next()?.ok()
 }

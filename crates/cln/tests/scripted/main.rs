@@ -4,6 +4,7 @@ mod channels;
 mod crashes;
 mod database;
 mod full_disks;
+mod journal;
 mod life;
 mod lightningd;
 mod losses;
@@ -12,6 +13,9 @@ mod preimages;
 mod refunds;
 mod restores;
 mod revoked;
+mod rpc;
+mod secret;
+mod standby;
 mod starts;
 mod terms;
 mod unguarded;
@@ -124,6 +128,23 @@ fn main() -> Result<()> {
         revoked::another_old_database_after_a_recovery_is_doubted_too,
         revoked::a_commitment_that_the_journal_shows_revoked_is_not_signed,
         revoked::no_history_has_a_commitment_both_signed_and_revoked,
+        journal::a_migration_survives_a_crash_between_any_two_rows,
+        journal::a_migration_onto_an_old_database_spoils_nothing,
+        journal::a_database_from_before_the_migration_is_old,
+        journal::a_recovery_survives_a_crash_between_any_two_rows,
+        journal::a_new_folder_signs_no_unguarded_commitment_before_the_start_is_level,
+        journal::an_announcement_is_signed_before_any_row_can_be_read,
+        journal::a_reply_to_lightningd_waits_for_no_row,
+        secret::the_secret_is_sealed_before_an_opening_and_read_plain,
+        secret::a_node_whose_secret_cannot_be_sealed_does_not_start,
+        secret::a_node_leaves_once_its_closes_are_buried_and_can_come_back,
+        standby::a_standby_waits_and_then_needs_only_the_database,
+        standby::of_hosts_that_hear_the_same_silence_one_opens_the_database,
+        standby::a_replaced_host_with_no_mark_refuses_before_it_opens_the_database,
+        standby::a_marked_host_starts_only_with_a_majority,
+        standby::a_hung_node_gives_way,
+        standby::a_standby_on_an_old_database_resumes_nothing,
+        standby::a_standby_needs_the_nodes_own_secret_and_bundle,
         starts::a_later_line_for_a_daemon_is_refused,
         starts::a_first_start_fences_no_other_program,
         starts::a_new_journal_hides_no_wrong_bundle,

@@ -28,6 +28,13 @@ pub fn a_backup_that_lacks_only_a_preimage_neither_refunds_nor_forwards(node: &m
     node.collects(&[PREIMAGE], EXPIRY)
 }
 
+/// As if only some of the database's tables were restored.
+fn with_journal_of(journal: &Backup, rest: &Backup) -> Backup {
+    let mut mixed = rest.clone();
+    mixed.database.datastore = journal.database.datastore.clone();
+    mixed
+}
+
 pub fn a_database_that_lacks_anything_resumes_no_channel(node: &mut Node) -> Result<()> {
     let [up] = node.start_with()?;
     node.receive(up, PREIMAGE)?;
@@ -42,7 +49,7 @@ pub fn a_database_that_lacks_anything_resumes_no_channel(node: &mut Node) -> Res
         (&unopened, &unopened, "which the cluster has"),
         (&forwarded, &unopened, "the journal lacks channel"),
     ] {
-        node.restore(&Backup { journal: journal.journal.clone(), ..database.clone() })?;
+        node.restore(&with_journal_of(journal, database))?;
         node.refuses_to_start(cause)?;
     }
 
@@ -50,7 +57,7 @@ pub fn a_database_that_lacks_anything_resumes_no_channel(node: &mut Node) -> Res
     node.start()?;
     node.connect(up)?;
     (0..2).try_for_each(|_| node.receive(up, PREIMAGE).map(drop))?;
-    node.restore(&Backup { database: forwarded.database.clone(), ..node.backup()? })?;
+    node.restore(&with_journal_of(&node.backup()?, &forwarded))?;
     node.refuses_to_start("the database and the journal differ")?;
     node.restore(&forwarded)?;
     node.refuses_to_start("the database lacks the newest commitment")

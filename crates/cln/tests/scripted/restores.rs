@@ -20,7 +20,7 @@ fn is_called_old(node: &mut Node) -> Result<bool> {
     }
 }
 
-fn mine_until_pruned(node: &mut Node, dbid: u64) -> Result<()> {
+pub fn mine_until_pruned(node: &mut Node, dbid: u64) -> Result<()> {
     let id = node.cluster_id(dbid)?;
     while !node.operator.read(id).wait().is_ok_and(|record| record.pruned) {
         ensure!(node.cluster.chain().mine(11)?.height < 3_000, "the channel is never pruned");

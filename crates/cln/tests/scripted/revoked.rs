@@ -16,7 +16,7 @@ use crate::{
 const OTHER: Preimage = Preimage([8; 32]);
 
 /// With the preimage, the node would close `up` at its deadline.
-fn holds_the_preimage(node: &mut Node, up: u64, down: u64) -> Result<()> {
+pub fn holds_the_preimage(node: &mut Node, up: u64, down: u64) -> Result<()> {
     let mut onchaind = node.onchaind(down)?;
     onchaind.daemon.send(daemon::found_preimage(PREIMAGE));
     ensure!(onchaind.outer.hear_within(A_WHILE).is_none(), "the node may publish a revoked commitment");

@@ -73,7 +73,8 @@ pub fn until(what: &str, mut has_happened: impl FnMut() -> bool) -> Result<()> {
     Ok(())
 }
 
-/// Echoes each request, and dies of any coin from a channel, as the real one does of a guarded channel's.
+/// Echoes each request, shows the secret that it finds, and dies of any coin from a channel, as the real one does of a
+/// guarded channel's.
 pub fn play_stock_hsmd() -> Result<()> {
     let mut signer = Wire::new(std::io::stdin().as_fd().try_clone_to_owned()?)?;
     while let Some(request) = RUNTIME.block_on(signer.0.message()) {
@@ -90,6 +91,7 @@ pub fn play_stock_hsmd() -> Result<()> {
                     }
                 });
             }
+            Some(NodeRequest::Init) => signer.send([request, std::fs::read("hsm_secret")?].concat()),
             Some(NodeRequest::Basepoints { .. }) => {
                 signer.send(reply::basepoints(&peers_secrets().basepoints()))
             }

@@ -68,8 +68,8 @@ class Node:
         assert done.returncode == 0, done.stderr
         return done.stdout
 
-    def guard(self, bundle: str = NODE) -> None:
-        lines = self.must("setup", "--dir", self.cluster.bundle(bundle)).splitlines()
+    def guard(self, bundle: str = NODE, *options: str) -> None:
+        lines = self.must("setup", "--dir", self.cluster.bundle(bundle), *options).splitlines()
         self.lines += [line for line in lines if line.split("=")[0] not in self.settings]
 
     def let_channeld_linger(self) -> None:

@@ -1,0 +1,115 @@
+//! One of several hosts that share the node's database. Whichever the cluster lets take over is the one that runs.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    num::NonZeroU32,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use client::Operator;
+use quorum::{Epoch, MAJORITY};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use super::{log, node::Node, takeover};
+use crate::{folder, secret};
+
+/// On top of the 3 s for which a replica remembers a writer. It lets a writer find replicas that have restarted.
+const SILENCE: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Standby {
+    hung_after: Duration,
+}
+
+impl Standby {
+    pub fn mark(folder: &Path, hung_after: NonZeroU32) -> Result<()> {
+        ensure_secret(&folder.with_file_name(secret::FILE))?;
+        Ok(wire::write_private(&folder.join(folder::STANDBY), &format!("{hung_after}\n"))?)
+    }
+
+    pub fn unmark(folder: &Path) -> Result<()> {
+        match fs::remove_file(folder.join(folder::STANDBY)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.context("cannot remove the standby's mark"),
+        }
+    }
+
+    /// `None` for a host that is not marked.
+    pub(super) fn read() -> Result<Option<Self>> {
+        let path = folder::path(folder::STANDBY);
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => text.with_context(|| format!("cannot read {path:?}"))?,
+        };
+        let seconds: NonZeroU32 = text
+            .trim()
+            .parse()
+            .with_context(|| format!("{path:?} is damaged: run `setup --standby` again"))?;
+        ensure_secret(Path::new(secret::FILE))?;
+        Ok(Some(Self { hung_after: Duration::from_secs(seconds.get().into()) }))
+    }
+}
+
+/// The stock signer would make another, and with it another node.
+fn ensure_secret(path: &Path) -> Result<()> {
+    ensure!(
+        path.exists(),
+        "{path:?} is missing: copy the node's. A new node makes its own at a first start without --standby"
+    );
+    Ok(())
+}
+
+impl Node {
+    /// Returns once this host is the writer. A host that restarts and its standby hear the same silence, so only the
+    /// takeover can choose between them, and it comes before either opens the database.
+    pub(super) async fn stand_by(&'static self, operator: &Operator) -> Result<()> {
+        // Under another bundle it would hear no writer, and end the node that runs.
+        ensure!(
+            secret::fits(&self.bundle_name())?,
+            "hsm_secret is of a node with another bundle: run `quorumwatch-cln setup` with that one"
+        );
+        // The node's log is out of reach until its plugins start.
+        eprintln!("quorumwatch-cln: standing by until a majority of the cluster hears no other host");
+        loop {
+            takeover::tenure().allow_takeover(await_silence(operator).await)?;
+            let (mark, connecting) = self.bid()?;
+            let Some(writer) = takeover::connected(&connecting).await? else { continue };
+            // Two bids at once can both succeed, and then the later fences the earlier.
+            sleep(LOOK_EVERY).await;
+            if client::insist(|| writer.confirm()).await.is_ok() {
+                eprintln!("quorumwatch-cln: this host has taken over");
+                _ = self.connecting.set(connecting);
+                return takeover::serve_as(mark, &writer);
+            }
+        }
+    }
+
+    /// The other hosts wait for as long as this signer is heard.
+    pub(super) async fn stop_if_hung(&self) {
+        let Some(Standby { hung_after }) = self.standby else { return };
+        while timeout(hung_after, self.rpc().await.call("getinfo", json!({}))).await.is_ok() {
+            sleep(ASK_EVERY).await;
+        }
+        log::stop(anyhow!("the node has not answered for {hung_after:?}, so this host gives way")).await
+    }
+}
+
+/// Returns the writer that has fallen silent. It is named first, so that one which comes meanwhile is not replaced.
+async fn await_silence(operator: &Operator) -> Epoch {
+    let mut silent: Option<(Epoch, Instant)> = None;
+    loop {
+        let deaf = operator.who_hears_a_writer().await.into_iter().filter(|hears| !hears).count();
+        silent = match silent {
+            _ if deaf < MAJORITY => None,
+            Some((last, since)) if since.elapsed() >= SILENCE => return last,
+            Some(_) => silent,
+            None => operator.last_writer().await.ok().map(|last| (last, Instant::now())),
+        };
+        sleep(LOOK_EVERY).await;
+    }
+}
