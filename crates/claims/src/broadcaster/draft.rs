@@ -13,8 +13,7 @@ use crate::broadcaster::survey::{Sighting, Standing};
 use crate::plan::bidding::{Bid, Offer};
 use crate::plan::market::{HIGHEST_BELIEVED, Market, fee_at, scaled};
 use crate::resolver::budget::less;
-use crate::resolver::claim::{Claim, Recipe};
-use crate::resolver::wallet::MIN_CHANGE;
+use crate::resolver::claim::Claim;
 
 /// One way to get a claim mined.
 #[derive(Clone, Debug)]
@@ -104,11 +103,12 @@ impl Draft {
     }
 
     /// After a reorg, what spent a split's pieces hangs on it. That is all ours, so its fees are no part of the budget.
+    /// Nor is that of a larger split which has to give way to the one that claims wait for.
     pub fn with_means_for_descendants(mut self, sighting: &Sighting) -> Self {
-        let Recipe::Split { coins, pieces } = &self.priced.recipe else { return self };
-        let own = sighting.spends.iter().map(|spend| spend.fee).sum();
-        let change = coins.iter().map(|coin| coin.value).sum::<Amount>() - pieces.iter().copied().sum();
-        let unused = less(change, MIN_CHANGE + self.priced.own_means);
+        let gives_way = |weight| self.priced.is_rushed && weight > self.priced.weight;
+        let own =
+            sighting.spends.iter().filter(|spend| !gives_way(spend.weight)).map(|spend| spend.fee).sum();
+        let unused = less(self.priced.most_from_change(), self.priced.own_means);
         let more = less(self.standing.conflicts, own).min(unused);
         if more > Amount::ZERO && !sighting.is_contested() {
             Arc::make_mut(&mut self.priced).own_means += more;

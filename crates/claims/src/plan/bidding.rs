@@ -89,7 +89,7 @@ fn rival_limit(claim: &Claim, urgency: &Urgency, opening_rate: FeeRate, going_ra
             .max(stake.at_risk(urgency.height, going_rate))
     } else if claim.is_for_htlcs() {
         Amount::MAX_MONEY
-    } else if urgency.holds_others_up {
+    } else if urgency.awaited.is_some() {
         // The claim that has its coin is not getting mined, and has climbed no further than this.
         fee_at(scaled(opening_rate, 1000 * REACH), claim.weight)
     } else {

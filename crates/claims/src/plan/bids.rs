@@ -9,7 +9,7 @@ use bitcoin::{Amount, FeeRate, Weight};
 use crate::plan::bidding::{Allowance, Bid, Competition};
 use crate::plan::market::{Market, fee_at, scaled};
 use crate::plan::price::{
-    BASE_PREMIUM, Cause, Miss, PENALTY_PREMIUM, Urgency, insured_rate, ordinary_rate, promised_reach,
+    Awaited, BASE_PREMIUM, Cause, Miss, PENALTY_PREMIUM, Urgency, insured_rate, ordinary_rate, promised_reach,
 };
 use crate::plan::promise::Promise;
 use crate::resolver::batches::Spends;
@@ -77,7 +77,7 @@ pub(crate) struct Bidder<'a> {
     pub miss: Option<Miss>,
     pub was_skipped_before: bool,
     /// It is a split that another claim is waiting for.
-    pub holds_others_up: bool,
+    pub awaited: Option<Awaited>,
 }
 
 impl Bidder<'_> {
@@ -302,7 +302,7 @@ fn urgencies(
     let hurried = ranked.iter().zip(rooms).filter(|(bidder, _)| is_hurried(bidder.claim));
     let are_few_hurried = hurried.map(|(_, room)| *room).sum::<Weight>() <= MOST_INSURED;
     let urgency = |(bidder, slack): (&Bidder, i64)| {
-        let &Bidder { claim, waited, miss, holds_others_up, .. } = bidder;
+        let &Bidder { claim, waited, miss, awaited, .. } = bidder;
         let is_last_block = blocks_left(bidder) <= 1;
         let is_last_chance =
             blocks_left(bidder) == 1 || claim.is_penalty && bidder.last_in_time == height + 1;
@@ -321,7 +321,7 @@ fn urgencies(
                 && (are_few && is_last_chance || bidder.was_skipped()),
             most_for_one_block: cheat
                 .map_or(FeeRate::MAX, |weight| claim.for_haste / Weight::from_wu(*weight).max(claim.weight)),
-            holds_others_up,
+            awaited,
             passes_siblings: are_few_hurried && is_hurried(claim) && (is_last_block || claim.is_rushed),
         }
     };

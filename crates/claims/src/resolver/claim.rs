@@ -14,7 +14,8 @@ use signer::{Certificate, PaymentKey, SignError, Signer};
 use crate::plan::market::fee_at;
 use crate::plan::promise::Promise;
 use crate::resolver::batches::size_class;
-use crate::resolver::budget::{Stage, Stake, WHOLE, just_above};
+use crate::resolver::budget::{Stage, Stake, WHOLE, just_above, less};
+use crate::resolver::wallet::MIN_CHANGE;
 
 /// An output of the fee wallet.
 pub(crate) const CHANGE_WEIGHT: Weight = Weight::from_wu(124);
@@ -252,6 +253,12 @@ impl Claim {
             is_rushed: false,
             promise: None,
         }
+    }
+
+    /// What a split could pay before its change became dust. Zero for any other claim.
+    pub fn most_from_change(&self) -> Amount {
+        let Recipe::Split { coins, pieces } = &self.recipe else { return Amount::ZERO };
+        less(coins.iter().map(|coin| coin.value).sum(), pieces.iter().copied().sum::<Amount>() + MIN_CHANGE)
     }
 
     fn unless_dust(self) -> Option<Self> {

@@ -11,7 +11,7 @@ fn hint_of(world: &mut World, replica: u8) -> Vec<u8> {
     world.machine(replica).running.as_ref().unwrap().1.coin_hint().unwrap()
 }
 
-fn start_unscanned(world: &mut World, replica: u8, hint: &[u8]) {
+pub fn start_unscanned(world: &mut World, replica: u8, hint: &[u8]) {
     world.machine(replica).is_scanning = true;
     world.start(replica, Condition::Witnessed);
     world.machine(replica).running.as_mut().unwrap().1.take_coin_hint(hint);

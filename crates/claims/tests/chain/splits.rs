@@ -1,11 +1,13 @@
-//! Replacing a transaction of ours that is smaller than the new one, and pays a higher rate.
+//! Splits that blocks leave out: what replaces them, and how fast they climb while claims wait.
 
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use channel::ChannelName;
 use quorum::replicas;
 use signer::onchain::{FeeCoin, Payment};
-use simchain::{NodeSettings, Place};
+use simchain::{Chain, NodeSettings, Place};
 
+use crate::coin_hints::start_unscanned;
 use crate::rates::stale_estimates;
 use crate::shortages::{owing, won};
 use crate::world::World;
@@ -88,4 +90,79 @@ fn a_split_that_a_claim_waits_for_doubles_its_bid() {
         won(&mut world, id, 5_000_000, expiry - 1)
     });
     assert_eq!(won, [1; 4]);
+}
+
+const LUMP_SAT: u64 = 25_000_000;
+
+fn no_rates() -> NodeSettings {
+    NodeSettings { estimate_percent: 0, block_stats: false, ..NodeSettings::default() }
+}
+
+/// The wallet's only coin is in a split of 90 pieces when fees rise. Each channel then gets an HTLC that is due soon.
+fn behind_a_cheap_split(
+    nodes: NodeSettings,
+    sat_vb: u32,
+    channels: usize,
+    sat: u64,
+) -> (World, Vec<ChannelName>) {
+    let mut chain = Chain::without_script_checks();
+    replicas().for_each(|replica| chain.set_node(replica, nodes));
+    let mut world = World::on(chain, &[LUMP_SAT]);
+    world.wait(2_000);
+    assert!(world.chain.has_unconfirmed());
+    let expiry = world.height() + 22;
+    let ids = Vec::from_iter((0..channels).map(|_| owing(&mut world, 1, sat, expiry)));
+    world.set_fees(sat_vb, 1);
+    (world, ids)
+}
+
+fn won_in_all(world: &mut World, ids: &[ChannelName], sat: u64) -> usize {
+    let expiry = world.height() + 22;
+    ids.iter().map(|id| won(world, *id, sat, expiry)).sum()
+}
+
+fn pieces_made(world: &World) -> usize {
+    let spender = world.chain.spender(OutPoint::new(Txid::hash(b"reserve"), 0)).unwrap();
+    spender.transaction.output.len() - 1
+}
+
+#[test]
+fn where_blocks_tell_nothing_a_split_climbs_as_high_as_the_claims_that_wait_for_it() {
+    let stale = NodeSettings { block_stats: false, ..stale_estimates() };
+    for (nodes, sat_vb, channels, sat) in [
+        (no_rates(), 20, 3, 100_000),
+        (no_rates(), 70, 12, 100_000),
+        (stale, 70, 3, 100_000),
+        (stale, 200, 12, 2_000_000),
+    ] {
+        let (mut world, ids) = behind_a_cheap_split(nodes, sat_vb, channels, sat);
+        assert_eq!(won_in_all(&mut world, &ids, sat), channels, "at {sat_vb} sat/vB");
+        assert_eq!(pieces_made(&world), channels, "only the pieces that are needed pay for the climb");
+    }
+}
+
+/// No replica plans a split ahead of need before its scan has ended, so none takes up the one in the mempool.
+fn forget_the_split(world: &mut World) {
+    let hint = world.machines[0].running.as_ref().unwrap().1.coin_hint().unwrap();
+    replicas().for_each(|replica| start_unscanned(world, replica, &hint));
+}
+
+#[test]
+fn a_split_that_claims_wait_for_replaces_a_larger_one_that_no_replica_remembers() {
+    for nodes in [NodeSettings::default(), no_rates()] {
+        let (mut world, ids) = behind_a_cheap_split(nodes, 4, 6, 100_000);
+        forget_the_split(&mut world);
+        assert_eq!(won_in_all(&mut world, &ids, 100_000), 6);
+        assert_eq!(pieces_made(&world), 6);
+    }
+}
+
+#[test]
+fn a_lone_claim_gets_the_coin_of_a_stuck_split_that_was_made_for_it() {
+    for sat_vb in [4, 20, 70] {
+        let stale = NodeSettings { block_stats: false, ..stale_estimates() };
+        let (mut world, ids) = behind_a_cheap_split(stale, sat_vb, 1, 100_000);
+        forget_the_split(&mut world);
+        assert_eq!(won_in_all(&mut world, &ids, 100_000), 1, "at {sat_vb} sat/vB");
+    }
 }
