@@ -270,6 +270,9 @@ fn open_store(config: &ReplicaConfig) -> Result<Opened, Error> {
             "a witness shows that this store is an old copy. If the real disk exists, start the replica on it"
         );
     }
+    if opened.took_copy {
+        info!("the log lacked its last frame, and has it from the durable witness");
+    }
     if let Some(damage) = &opened.damage {
         warn!(%damage, "the store was damaged, and will be rebuilt from the other replicas");
     }

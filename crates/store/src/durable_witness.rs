@@ -1,7 +1,7 @@
 //! The witness that outlasts a reboot, on a device that is never backed up. It exposes a store that was put back.
 //!
-//! Each store has its own, so that no empty disk takes the real one's. It names only frames whose flush has returned,
-//! or a power cut could leave it ahead of a sound log, which would then look just like a backup.
+//! Each store has its own, so that no empty disk takes the real one's. It names a frame whose flush has not returned
+//! only with a [copy](crate::frame_copy) of it, or a power cut could leave a sound log looking just like a backup.
 
 use std::sync::{Arc, Weak};
 
@@ -11,14 +11,12 @@ use quorum::{Incarnation, Tokens};
 use crate::{
     Error, Result,
     frame::Link,
-    medium::{Fingerprint, FoundWitness, WitnessFile, WitnessFolder},
-    sealed::{encode, seal, unseal},
-    witness::StoreName,
+    frame_copy::{CopyKey, FrameCopy},
+    identity::Salt,
+    medium::{WitnessFile, WitnessFolder},
+    testimony::{LEAST_FILE_BYTES, Newest, Slots, Testimony, newest_in},
+    witness::{StoreName, name_of},
 };
-
-/// They take the writes in turn, so no power cut tears the newest that is durable.
-const SLOTS: usize = 3;
-const SLOT_BYTES: usize = 4096;
 
 /// In a store's place, this names the file that says which witness is exact: every answer has waited for its flush, and
 /// no other store has voted since.
@@ -26,17 +24,6 @@ const EXACT: StoreName = [0; 32];
 
 /// New for each file. The store logs it, so that a file which it has left behind vouches for no later copy.
 pub(crate) type WitnessId = [u8; 32];
-
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Testimony {
-    anchor: Anchor,
-    /// Of the file that it was written to. A copy of that file may be as old as any store.
-    file: Fingerprint,
-    admitted: Incarnation,
-    /// Tells the newest of those that name one frame. Formats before 7 have neither this nor the next.
-    writes: u64,
-    tokens: Tokens,
-}
 
 /// A witness and the frame that it names. A checkpoint keeps this, since the log may go on while its witness rests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,6 +57,8 @@ impl UnreachedWitness {
 pub(crate) struct DurableWitness {
     folder: Arc<dyn WitnessFolder>,
     store: StoreName,
+    salt: Salt,
+    key: CopyKey,
     /// For the next write. They are the replica's own, and come from a file only at a start.
     pub tokens: Tokens,
     /// `None` while there is no file that speaks for the store.
@@ -80,36 +69,67 @@ pub(crate) struct DurableWitness {
     awaited: Option<(Vec<Link>, Anchor, Incarnation)>,
 }
 
+/// One look at the store's file. All that a start decides goes by the same.
+pub(crate) enum Found {
+    Unreachable,
+    Nothing,
+    File(Arc<dyn WitnessFile>, Box<Newest>),
+}
+
+pub(crate) struct Slot {
+    testimony: Testimony,
+    bytes: Vec<u8>,
+}
+
 struct Held {
     file: Arc<dyn WitnessFile>,
     testimony: Testimony,
-    /// The one that holds it.
-    slot: usize,
-    /// The last process may have left it in the page cache.
-    is_as_found: bool,
+    slots: Slots,
+    stage: Stage,
+    /// For the large slots. `None` until that has been tried.
+    has_room: Option<bool>,
 }
 
-fn newest_in(bytes: &[u8]) -> Option<(usize, Testimony)> {
-    let parse = |mut slot: &[u8]| {
-        let padded = [unseal(&Vec::deserialize(&mut slot).ok()?)?, &[0; size_of::<(u64, Tokens)>()]].concat();
-        Testimony::deserialize(&mut &padded[..]).ok()
-    };
-    let whole = bytes.chunks(SLOT_BYTES).enumerate().filter_map(|(at, slot)| Some((at, parse(slot)?)));
-    whole.max_by_key(|(_, testimony)| (testimony.anchor.link.number, testimony.writes))
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The last process may have left it in the page cache.
+    AsFound,
+    FlushedAsFound,
+    /// This process wrote it, once the log had the frame.
+    AfterLog,
+    /// It has a copy of the frame, so a backup that lacks only that is completed and not exposed.
+    BesideLog,
 }
 
 impl Held {
     fn flush_as_found(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.is_as_found) { self.file.flush() } else { Ok(()) }
+        if self.stage != Stage::AsFound {
+            return Ok(());
+        }
+        self.stage = Stage::FlushedAsFound;
+        self.file.flush()
     }
 
-    fn save(&self) -> Result<()> {
-        self.file.write(self.slot * SLOT_BYTES, &encode(&seal(&self.testimony)))?;
+    fn save(&mut self) -> Result<()> {
+        self.stage = Stage::AfterLog;
+        self.file.write(self.slots.next_small(), &self.testimony.in_slot(&[]))?;
         self.file.flush()
+    }
+
+    /// A device with no room to spare only makes flushes slower.
+    fn has_room(&mut self) -> bool {
+        let len = Slots::file_bytes(self.file.large_slot_bytes());
+        let warn =
+            |error: &Error| tracing::warn!(%error, "each flush waits for the log and then the witness");
+        *self.has_room.get_or_insert_with(|| self.file.grow(len).inspect_err(warn).is_ok())
     }
 }
 
 impl Testimony {
+    fn next(self, link: Link, admitted: Incarnation, tokens: Tokens) -> Self {
+        Self { anchor: Anchor { link, ..self.anchor }, admitted, writes: self.writes + 1, tokens, ..self }
+    }
+
     /// `chain` has the checkpoint's frame and each later one.
     fn judge(&self, chain: &[Link], known: Anchor, admitted: Incarnation) -> Verdict {
         let Anchor { id, link } = self.anchor;
@@ -124,15 +144,30 @@ impl Testimony {
 }
 
 impl DurableWitness {
-    pub fn new(folder: Arc<dyn WitnessFolder>, store: StoreName) -> Self {
-        Self { folder, store, tokens: Tokens::default(), held: None, last_file: None, awaited: None }
+    pub fn new(folder: Arc<dyn WitnessFolder>, salt: Salt) -> Self {
+        let (store, key, tokens) = (name_of(&salt), CopyKey::of(&salt), Tokens::default());
+        Self { folder, store, salt, key, tokens, held: None, last_file: None, awaited: None }
     }
 
     /// It only reads, so that a device whose writes hang holds up no start.
-    pub fn judge(&mut self, chain: &[Link], known: Anchor, admitted: Incarnation) -> Verdict {
-        let Ok(found) = self.folder.open(self.store).inspect_err(|error| tracing::error!("{error}")) else {
-            return Verdict::Unreachable;
-        };
+    pub fn look(&self) -> Found {
+        self.try_to_look().inspect_err(|error| tracing::error!("{error}")).unwrap_or(Found::Unreachable)
+    }
+
+    fn try_to_look(&self) -> Result<Found> {
+        let Some((file, bytes)) = self.folder.open(self.store)? else { return Ok(Found::Nothing) };
+        let newest = newest_in(&bytes, file.large_slot_bytes());
+        Ok(newest.map_or(Found::Nothing, |newest| Found::File(file, Box::new(newest))))
+    }
+
+    pub fn copy_in(&self, found: &Found) -> Option<FrameCopy> {
+        let Found::File(_, newest) = found else { return None };
+        let Testimony { anchor, admitted, .. } = newest.testimony;
+        Some(FrameCopy { anchor, admitted, payload: self.key.unlock(&anchor.link, &newest.locked_copy)? })
+    }
+
+    /// Holds the file if it shows the store to be whole.
+    pub fn judge(&mut self, found: &Found, chain: &[Link], known: Anchor, admitted: Incarnation) -> Verdict {
         let verdict = self.judge_found(found, chain, known, admitted);
         self.tokens = self.held.as_ref().map(|held| held.testimony.tokens).unwrap_or_default();
         verdict
@@ -140,22 +175,30 @@ impl DurableWitness {
 
     fn judge_found(
         &mut self,
-        found: Option<FoundWitness>,
+        found: &Found,
         chain: &[Link],
         known: Anchor,
         admitted: Incarnation,
     ) -> Verdict {
-        let Some((file, bytes)) = found else { return Verdict::Unwitnessed };
-        let Some((slot, testimony)) = newest_in(&bytes) else { return Verdict::Unwitnessed };
+        let (file, Newest { testimony, slots, .. }) = match found {
+            Found::Unreachable => return Verdict::Unreachable,
+            Found::Nothing => return Verdict::Unwitnessed,
+            Found::File(file, newest) => (file.clone(), &**newest),
+        };
         match testimony.judge(chain, known, admitted) {
             Verdict::Whole if ![file.fingerprint(), file.earlier_fingerprint()].contains(&testimony.file) => {
                 Verdict::Unwitnessed
             }
             Verdict::Whole => {
-                let testimony = Testimony { file: file.fingerprint(), ..testimony };
+                let testimony = Testimony { file: file.fingerprint(), ..*testimony };
                 self.last_file = Some(file.clone());
-                self.held = Some(Held { file, testimony, slot, is_as_found: true });
+                self.held =
+                    Some(Held { file, testimony, slots: *slots, stage: Stage::AsFound, has_room: None });
                 Verdict::Whole
+            }
+            // The log could not take that frame, which may never have been answered for.
+            Verdict::Exposed if self.copy_in(found).is_some_and(|copy| copy.follows(chain, &self.salt)) => {
+                Verdict::Unclear
             }
             verdict => verdict,
         }
@@ -168,11 +211,11 @@ impl DurableWitness {
 
     fn judge_if_awaited(&mut self) -> Result<()> {
         let Some((chain, known, admitted)) = self.awaited.take() else { return Ok(()) };
-        let found = self.folder.open(self.store);
-        let is_usable = found.map(|found| match self.judge_found(found, &chain, known, admitted) {
-            Verdict::Whole => true,
-            verdict => verdict != Verdict::Exposed && self.may_begin_anew(known),
-        });
+        let is_usable =
+            self.try_to_look().map(|found| match self.judge_found(&found, &chain, known, admitted) {
+                Verdict::Whole => true,
+                verdict => verdict != Verdict::Exposed && self.may_begin_anew(known),
+            });
         if !matches!(is_usable, Ok(true)) {
             self.awaited = Some((chain, known, admitted));
         }
@@ -191,16 +234,17 @@ impl DurableWitness {
 
     /// Puts a new file in the place of any other, durably. It counts once the store has logged its id.
     fn begin(&mut self, link: Link, admitted: Incarnation) -> Result<Held> {
-        let file = self.folder.create(self.store, SLOTS * SLOT_BYTES)?;
+        let file = self.folder.create(self.store, LEAST_FILE_BYTES)?;
         // The hash is as random as the start of this process.
         let id = blake3::keyed_hash(&link.hash, &file.fingerprint()).into();
         let (anchor, tokens) = (Anchor { id, link }, self.tokens);
         let testimony = Testimony { anchor, file: file.fingerprint(), admitted, writes: 0, tokens };
-        let held = Held { file, testimony, slot: 0, is_as_found: false };
+        let mut held =
+            Held { file, testimony, slots: Slots::default(), stage: Stage::AfterLog, has_room: None };
         held.save()?;
         if let Some(last) = self.last_file.replace(held.file.clone()) {
             // One that was moved or mounted over would vouch for a backup of this moment. A dead one vouches for none.
-            _ = last.write(0, &[0; SLOTS * SLOT_BYTES]).and_then(|()| last.flush());
+            _ = last.void();
         }
         Ok(held)
     }
@@ -211,9 +255,7 @@ impl DurableWitness {
         let held = match self.held.take() {
             Some(mut held) => {
                 held.flush_as_found()?;
-                (held.testimony.anchor.link, held.testimony.admitted) = (link, admitted);
-                (held.testimony.writes, held.testimony.tokens) = (held.testimony.writes + 1, self.tokens);
-                held.slot = (held.slot + 1) % SLOTS;
+                held.testimony = held.testimony.next(link, admitted, self.tokens);
                 held.save().map(|()| held)
             }
             None => self.begin(link, admitted),
@@ -222,7 +264,46 @@ impl DurableWitness {
         Ok(())
     }
 
-    /// The same for new tokens alone. It goes on naming its frame, so it exposes no more than before.
+    /// The slot that names a frame with its copy, if the witness names the one `before` it and both fit.
+    pub fn slot_for(
+        &mut self,
+        before: Link,
+        (link, payload): (Link, &[u8]),
+        admitted: Incarnation,
+    ) -> Option<Slot> {
+        let held =
+            self.held.as_mut().filter(|held| matches!(held.stage, Stage::AfterLog | Stage::BesideLog))?;
+        let room = held.file.large_slot_bytes();
+        if held.testimony.anchor.link != before || payload.len() > room || !held.has_room() {
+            return None;
+        }
+        let testimony = held.testimony.next(link, admitted, self.tokens);
+        let bytes = testimony.in_slot(&self.key.lock(&link, payload));
+        (bytes.len() <= room).then_some(Slot { testimony, bytes })
+    }
+
+    /// As [`Self::record`], while `flush_log` runs.
+    pub fn record_beside(
+        &mut self,
+        Slot { testimony, bytes }: Slot,
+        flush_log: &mut dyn FnMut(),
+    ) -> Result<()> {
+        let mut held = self.held.take().expect("a slot is for the file that is held");
+        let offset = held.slots.next_large(held.file.large_slot_bytes());
+        held.file.save_beside(offset, bytes, flush_log)?;
+        self.held = Some(Held { testimony, stage: Stage::BesideLog, ..held });
+        Ok(())
+    }
+
+    /// Gives up the copy of a frame that the log has flushed, so that a backup which lacks only that is exposed too.
+    pub fn confirm(&mut self) -> Result<()> {
+        match self.held.as_ref().filter(|held| held.stage == Stage::BesideLog).map(|held| held.testimony) {
+            Some(last) => self.record(last.anchor.link, last.admitted),
+            None => Ok(()),
+        }
+    }
+
+    /// The same as [`Self::record`] for new tokens alone. It goes on naming its frame, so it exposes no more than before.
     pub fn record_tokens(&mut self) -> Result<()> {
         match self.held.as_ref().map(|held| held.testimony) {
             Some(last) if last.tokens != self.tokens => self.record(last.anchor.link, last.admitted),
@@ -263,7 +344,8 @@ impl DurableWitness {
 
     /// Whether the next start would find what was last recorded. If not, the file is given up.
     pub fn is_in_place(&mut self) -> bool {
-        let found = |held: &Held| Some(newest_in(&held.file.read().ok()?)?.1);
+        let found =
+            |held: &Held| Some(newest_in(&held.file.read().ok()?, held.file.large_slot_bytes())?.testimony);
         self.held.take_if(|held| found(held) != Some(held.testimony));
         self.held.is_some()
     }

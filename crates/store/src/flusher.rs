@@ -229,6 +229,7 @@ impl<T> Shared<T> {
             chores.wake();
         }
         self.flush_when_there_is_room(&mut store, &chores)?;
+        store.confirm_last_frame()?;
         store.tend()?;
         chores.stop();
         Ok(())

@@ -31,7 +31,7 @@ impl Link {
         Self { number: last.number + strides * MOST_FRAMES_AHEAD, hash: random }
     }
 
-    fn followed_by(&self, salt: &Salt, payload: &[u8]) -> Self {
+    pub fn followed_by(&self, salt: &Salt, payload: &[u8]) -> Self {
         // Hashed alone, the payload starts on a chunk boundary, where BLAKE3 can use wide vectors.
         let contents = blake3::hash(payload);
         let hash = blake3::Hasher::new_keyed(salt).update(&self.hash).update(contents.as_bytes()).finalize();
@@ -68,6 +68,11 @@ pub(crate) fn finish(buffer: &mut Vec<u8>, salt: &Salt, previous: &Link) -> Link
     header[24..].copy_from_slice(&link.hash);
     buffer.resize(padded(buffer.len()), 0);
     link
+}
+
+/// Of a frame that [`finish`] made.
+pub(crate) fn payload(frame: &[u8]) -> &[u8] {
+    &frame[HEADER_LEN..][..word(frame, 8) as usize]
 }
 
 pub(crate) fn padded(len: usize) -> usize {

@@ -3,7 +3,7 @@
 //! A frame is written only after the one before it is durable. So at most the last is torn, and a header
 //! from beyond the first bad frame proves damage.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -27,6 +27,18 @@ pub(crate) struct Position {
     pub offset: u64,
 }
 
+impl Position {
+    /// Whether a frame of `len` bytes should start another segment.
+    pub fn lacks_room(&self, len: u64, segment_len: u64) -> bool {
+        self.offset > 0 && self.offset + len > segment_len
+    }
+}
+
+/// Durable on return.
+pub(crate) fn write_frame(disk: &dyn Disk, frame: &[u8], end: Position) -> Result<()> {
+    disk.write_segment(end.segment, end.offset - frame.len() as u64, frame)
+}
+
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
     pub segments: Arc<Segments>,
@@ -34,8 +46,8 @@ pub(crate) struct Log {
     end: Position,
     /// The next frame: room for its header, then the records so far.
     buffer: Vec<u8>,
-    /// A frame that found no room, and where it ends. It may be whole on the disk, so no other can take its place.
-    unwritten: Option<(Vec<u8>, Position)>,
+    /// Finished frames, and where each ends. One may be whole on a disk, so no other can take its place.
+    unwritten: VecDeque<(Vec<u8>, Position)>,
     /// The last bytes of the newest frame that this process wrote.
     last_word: Option<[u8; 8]>,
 }
@@ -68,11 +80,9 @@ pub(crate) fn is_whole(
 
 impl Log {
     /// Goes on from the end of a trail that is whole. Nothing may be answered before its first flush.
-    pub fn resume(disk: Arc<dyn Disk>, salt: Salt, segment_len: u64, trail: Trail) -> Self {
+    pub fn resume(disk: Arc<dyn Disk>, salt: Salt, segment_len: u64, mut trail: Trail) -> Self {
+        let unwritten = trail.take_unflushed().collect();
         let segments = Arc::new(Segments::new(segment_len, trail.spares(), trail.live));
-        // The newest frame may be in the page cache only. After a failed flush the kernel even counts it as
-        // clean, so flushing it takes writing it again.
-        let unwritten = (!trail.newest_frame.is_empty()).then_some((trail.newest_frame, trail.end));
         Self { disk, segments, salt, end: trail.end, buffer: vec![0; HEADER_LEN], unwritten, last_word: None }
     }
 
@@ -81,7 +91,7 @@ impl Log {
     }
 
     pub fn unflushed_bytes(&self) -> usize {
-        self.buffer.len() - HEADER_LEN + self.unwritten.as_ref().map_or(0, |(frame, _)| frame.len())
+        self.buffer.len() - HEADER_LEN + self.unwritten.iter().map(|(frame, _)| frame.len()).sum::<usize>()
     }
 
     /// The end of what is durable.
@@ -89,17 +99,26 @@ impl Log {
         self.end
     }
 
+    /// Makes a frame of what was pushed, and shows its payload. `None` unless that is all that a flush would write.
+    pub fn finish_only_frame(&mut self) -> Result<Option<(Link, &[u8])>> {
+        if !self.unwritten.is_empty() || self.unflushed_bytes() == 0 {
+            return Ok(None);
+        }
+        let finished = self.finish_frame()?;
+        self.unwritten.push_back(finished);
+        Ok(self.unwritten.back().map(|(frame, end)| (end.link, frame::payload(frame))))
+    }
+
     /// Writes what was pushed as one frame, and returns its length. On a full disk it may be called again.
     pub fn flush(&mut self) -> Result<u64> {
         let mut written = 0;
         while self.unflushed_bytes() > 0 {
-            let (mut frame, end) = match self.unwritten.take() {
+            let (mut frame, end) = match self.unwritten.pop_front() {
                 Some(unwritten) => unwritten,
                 None => self.finish_frame()?,
             };
-            if let Err(error) = self.disk.write_segment(end.segment, end.offset - frame.len() as u64, &frame)
-            {
-                self.unwritten = Some((frame, end));
+            if let Err(error) = write_frame(&*self.disk, &frame, end) {
+                self.unwritten.push_front((frame, end));
                 return Err(error);
             }
             (self.end, self.last_word) = (end, frame.last_chunk().copied());
@@ -117,8 +136,7 @@ impl Log {
         let len = frame::padded(self.buffer.len()) as u64;
         let Position { mut segment, mut offset, .. } = self.end;
         // With no other ready the segment grows instead, which is slower but far quicker than waiting.
-        if offset > 0
-            && offset + len > self.segments.len
+        if self.end.lacks_room(len, self.segments.len)
             && let Some(next) = self.segments.advance(&*self.disk)?
         {
             (segment, offset) = (next, 0);

@@ -388,4 +388,12 @@ pub trait WitnessFile: Send + Sync {
     fn read(&self) -> Result<Vec<u8>>;
     fn write(&self, offset: usize, bytes: &[u8]) -> Result<()>;
     fn flush(&self) -> Result<()>;
+    /// Part of the file's format. A larger frame is flushed before its witness.
+    fn large_slot_bytes(&self) -> usize;
+    /// Adds zeros up to `len`, durably. A failure puts nothing that was there in doubt.
+    fn grow(&self, len: usize) -> Result<()>;
+    /// Writes and flushes while it calls `meanwhile`, which it does once, whatever happens. Either may land first.
+    fn save_beside(&self, offset: usize, bytes: Vec<u8>, meanwhile: &mut dyn FnMut()) -> Result<()>;
+    /// Leaves it with nothing to say, durably, wherever it has been moved.
+    fn void(&self) -> Result<()>;
 }

@@ -10,13 +10,14 @@ use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
     backlog::Backlog,
     checkpoint::{self, Checkpoint, InDoubt, Loaded, Tables},
-    durable_witness::{Anchor, DurableWitness, UnreachedWitness, Verdict},
+    durable_witness::{Anchor, DurableWitness, Found, UnreachedWitness, Verdict},
     entry::Entry,
     error::damaged,
     frame::{HEADER_LEN, Link},
+    frame_copy::FrameCopy,
     holdings::Holdings,
     identity::{self, Salt},
-    log::{Log, Position},
+    log::{Log, Position, write_frame},
     medium::{Disk, Patience, Table, TableKind, WitnessFolder, WitnessMemory},
     parallel,
     stored_history::StoredHistory,
@@ -33,6 +34,8 @@ pub struct Opened {
     pub condition: Condition,
     /// A witness has shown that the store is an old copy.
     pub is_exposed: bool,
+    /// The log lacked its last frame, and has it from the durable witness.
+    pub took_copy: bool,
     pub unreached_witness: Option<UnreachedWitness>,
     /// What was wrong with the data, if some of it is lost.
     pub damage: Option<String>,
@@ -61,7 +64,7 @@ pub(crate) fn open(
     random: [u8; 32],
 ) -> Result<Opened> {
     disk.hurry(true);
-    let (mut memory, folder) = (Witness::new(memory), Arc::from(folder));
+    let (mut memory, folder) = (Witness::new(memory), Arc::<dyn WitnessFolder>::from(folder));
     let testimony = memory.read()?;
     let existing = disk.read_identity()?.map(|bytes| {
         let salt = identity::check(&bytes, owner)?;
@@ -73,28 +76,32 @@ pub(crate) fn open(
         if bytes != current {
             disk.write_identity(&current)?;
         }
-        let mut recovered = recover(&disk, salt, testimony)?;
+        let durable = DurableWitness::new(folder.clone(), salt);
+        let found = durable.look();
+        let copy = durable.copy_in(&found);
+        let mut recovered = recover(&disk, salt, testimony, copy.map(|copy| (copy, sizes)))?;
         if let Some(what) = recovered.damage.take() {
-            let confined = confine(&recovered, &folder, testimony, owner);
+            let confined = confine(&recovered, (durable, &found), testimony, owner);
             recovered =
                 Recovered { damage: Some(what), ..rescue(&disk, recovered, confined, sizes, random)? };
         }
-        Ok(recovered)
+        Ok((recovered, Some(found)))
     });
-    let recovered = match existing {
-        Some(Ok(recovered)) => recovered,
+    let (recovered, found) = match existing {
+        Some(Ok(existing)) => existing,
         Some(Err(Error::Damaged(what))) => {
-            Recovered { damage: Some(what), ..create(&disk, owner, sizes, random)? }
+            (Recovered { damage: Some(what), ..create(&disk, owner, sizes, random)? }, None)
         }
         Some(Err(refusal)) => return Err(refusal),
-        None => create(&disk, owner, sizes, random)?,
+        None => (create(&disk, owner, sizes, random)?, None),
     };
     let Recovered { salt, mut image, checkpoint, anchor, trail, backlog, records, history, damage, .. } =
         recovered;
 
     let (name, meta) = (name_of(&salt), image.meta);
-    let (mut durable, incarnation) = (DurableWitness::new(folder, name), meta.vector.of(owner.replica));
-    let verdict = durable.judge(&trail.chain, anchor, meta.admitted);
+    let (mut durable, incarnation) = (DurableWitness::new(folder, salt), meta.vector.of(owner.replica));
+    let (found, took_copy) = (found.unwrap_or_else(|| durable.look()), trail.extension.is_some());
+    let verdict = durable.judge(&found, &trail.chain, anchor, meta.admitted);
     let unreached_witness = (verdict == Verdict::Unreachable).then(|| durable.unreached());
     let is_exposed = verdict == Verdict::Exposed
         || testimony.is_some_and(|t| t.shows_old(&salt, incarnation, trail.end.link));
@@ -153,7 +160,7 @@ pub(crate) fn open(
     // Or frames that say nothing could carry the log past the witness that exposed it.
     let first_meta = (condition == Condition::Blank && !is_empty).then(|| meta.lost());
     store.start(random, first_meta)?;
-    Ok(Opened { store, image, condition, is_exposed, unreached_witness, damage })
+    Ok(Opened { store, image, condition, is_exposed, took_copy, unreached_witness, damage })
 }
 
 /// Only the release that opened it can end it, so this writes nothing.
@@ -185,19 +192,18 @@ fn create(disk: &Arc<dyn Disk>, owner: Owner, sizes: Sizes, random: [u8; 32]) ->
 
 /// All that a damaged store has lost, with the witness that shows it to be whole otherwise.
 fn confine(
-    found: &Recovered,
-    folder: &Arc<dyn WitnessFolder>,
+    recovered: &Recovered,
+    (mut witness, found): (DurableWitness, &Found),
     testimony: Option<Testimony>,
     owner: Owner,
 ) -> Option<(Damage, Anchor)> {
-    let Recovered { salt, image: Image { meta, damage, .. }, anchor, trail, .. } = found;
+    let Recovered { salt, image: Image { meta, damage, .. }, anchor, trail, .. } = recovered;
     let earlier = if meta.blank { damage.clone()? } else { Damage::default() };
-    let damage = earlier.with(found.damaged_ranges.clone()?)?;
+    let damage = earlier.with(recovered.damaged_ranges.clone()?)?;
     if testimony.is_some_and(|memory| memory.shows_old(salt, meta.vector.of(owner.replica), trail.end.link)) {
         return None;
     }
-    let mut witness = DurableWitness::new(folder.clone(), name_of(salt));
-    let is_whole = witness.judge(&trail.chain, *anchor, meta.admitted) == Verdict::Whole;
+    let is_whole = witness.judge(found, &trail.chain, *anchor, meta.admitted) == Verdict::Whole;
     Some((damage, witness.anchor().filter(|_| is_whole)?))
 }
 
@@ -210,10 +216,13 @@ fn rescue(
     sizes: Sizes,
     random: [u8; 32],
 ) -> Result<Recovered> {
-    let Recovered { salt, image, trail, backlog, records, history, .. } = found;
+    let Recovered { salt, image, mut trail, backlog, records, history, .. } = found;
     let new_log = Position { link: Link::far_beyond(trail.end.link, random), segment: 0, offset: 0 };
     let (position, extent, anchor, damage) = match confined {
-        Some((damage, anchor)) => (trail.end, Extent::DamagedRecords, anchor, Some(damage)),
+        Some((damage, anchor)) => {
+            let write = |_, (frame, end): (Vec<u8>, _)| write_frame(&**disk, &frame, end).map(|()| end);
+            (trail.take_unflushed().try_fold(trail.end, write)?, Extent::DamagedRecords, anchor, Some(damage))
+        }
         None => (new_log, Extent::EveryRecord, Anchor::default(), None),
     };
     let checkpoint = Checkpoint {
@@ -247,13 +256,13 @@ fn rescue(
 }
 
 fn recover_whole(disk: &Arc<dyn Disk>, salt: Salt) -> Result<Recovered> {
-    let mut recovered = recover(disk, salt, None)?;
+    let mut recovered = recover(disk, salt, None, None)?;
     recovered.damage.take().map_or(Ok(recovered), damaged)
 }
 
 /// Adds nothing to the log. Also says what was damaged.
 pub(crate) fn read(disk: &Arc<dyn Disk>, salt: Salt) -> Result<(Image, HistoryReader, Option<String>)> {
-    let Recovered { image, backlog, damage, .. } = recover(disk, salt, None)?;
+    let Recovered { image, backlog, damage, .. } = recover(disk, salt, None, None)?;
     Ok((image, backlog.history, damage))
 }
 
@@ -315,7 +324,12 @@ fn replay(
 }
 
 /// Fails as damaged only if nothing can be kept.
-fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Result<Recovered> {
+fn recover(
+    disk: &Arc<dyn Disk>,
+    salt: Salt,
+    testimony: Option<Testimony>,
+    copy: Option<(FrameCopy, Sizes)>,
+) -> Result<Recovered> {
     // A log that reaches the witness holds all that was answered for, whatever may lie beyond it.
     let is_witnessed = |trail: &Trail| testimony.is_some_and(|testimony| testimony.vouches_for(&trail.chain));
     let follow = |start| Trail::follow(&**disk, &salt, start, is_witnessed);
@@ -325,6 +339,12 @@ fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Re
         || disk.open_table(TableKind::History),
         || read_checkpoint_and_log(&**disk, &*records, follow),
     )?;
+    // The witness in memory knows whether that frame was answered for, and then shows the store to be old.
+    let is_old = testimony.is_some_and(|memory| memory.is_past(&salt, trail.end.link));
+    let has_sure_end = loaded.head_is_newest && trail.damage.is_none() && !trail.may_go_on;
+    if let Some((copy, sizes)) = copy.filter(|_| has_sure_end && !is_old) {
+        copy.complete(&mut trail, loaded.anchor, &salt, sizes.segment_bytes)?;
+    }
     table.expect_generation(trail.named.history_generation);
     let (history, history_is_ahead) = StoredHistory::open(table, &trail.chain)?;
     let other_signs = [
@@ -339,7 +359,7 @@ fn recover(disk: &Arc<dyn Disk>, salt: Salt, testimony: Option<Testimony>) -> Re
     let Loaded { mut image, position, anchor, mut in_doubt, values, .. } = loaded;
     let damaged_ranges = in_doubt.ranges.take().filter(|_| in_log.is_none() && !trail.may_go_on);
     let damage = in_records.or(in_log);
-    let anchor = Anchor { id: trail.named.witness.unwrap_or(anchor.id), ..anchor };
+    let anchor = trail.named.anchor_after(anchor);
     let pruned = image.channels.values().filter(|record| record.pruned);
     history.table.prune(&Vec::from_iter(pruned.map(|record| record.id)));
     let history = Arc::new(history);

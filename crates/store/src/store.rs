@@ -9,6 +9,7 @@ use crate::{
     backlog::Backlog,
     checkpoint::{Checkpoint, with_room_of},
     entry::{ABRIDGED_CHANGE, CHANGE, NEW_WITNESS, OPENED, SHIPPED, abridge},
+    frame::Link,
     health::{Lag, Writer},
     log::Log,
     witnesses::Witnesses,
@@ -45,6 +46,8 @@ pub struct Store {
     checkpoint_bytes: u64,
     urgent: bool,
     tends_since_pruning: u32,
+    /// The log's newest frame at the last call of [`Self::tend`].
+    tended_at: Link,
 }
 
 fn is_turned_away_by_lag(change: &Change) -> bool {
@@ -76,6 +79,7 @@ impl Store {
             checkpoint_bytes,
             urgent: true,
             tends_since_pruning: 0,
+            tended_at: Link::default(),
         }
     }
 
@@ -143,11 +147,12 @@ impl Store {
         upkeep.guarded(|| {
             upkeep.disk.require_writable()?;
             while *urgent {
-                let flushed = log.flush();
+                let flushed = witnesses.flush_log(log, backlog.meta.admitted);
                 upkeep.health.set_out_of_room(Writer::Log, flushed.as_ref().is_err_and(Error::is_no_room));
-                backlog.log_bytes += flushed?;
+                let (bytes, beside) = flushed?;
+                backlog.log_bytes += bytes;
                 upkeep.log_span.lock().1 = log.end();
-                let testified = witnesses.testify(log.end().link, backlog.meta.admitted);
+                let testified = witnesses.testify(log.end().link, backlog.meta.admitted, beside);
                 upkeep.health.set_durable_witness_failure(testified.as_ref().err());
                 match testified? {
                     Some(id) => log.push(&(NEW_WITNESS, id)),
@@ -172,6 +177,10 @@ impl Store {
     /// damage calls for a checkpoint, it makes a flush due.
     pub fn tend(&mut self) -> Result<()> {
         self.upkeep.health.set_witness_failure(self.witnesses.memory.restore().err());
+        // A busy store's next frame does as much, and should not wait.
+        if std::mem::replace(&mut self.tended_at, self.log.end().link) == self.tended_at {
+            self.confirm_last_frame()?;
+        }
         self.urgent |= self.witnesses.tend_durable();
         *self.upkeep.health.lag.lock() = self.lag();
         self.tends_since_pruning =
@@ -186,6 +195,17 @@ impl Store {
             self.urgent = true;
         }
         self.upkeep.guarded(|| self.measure_space())
+    }
+
+    /// Has the durable witness expose a backup that lacks only the last frame. Until then it completes that backup.
+    pub fn confirm_last_frame(&mut self) -> Result<()> {
+        // The log may have found no room for that frame.
+        if self.urgent {
+            return Ok(());
+        }
+        let confirmed = self.upkeep.guarded(|| self.witnesses.durable.confirm());
+        // A file that fails is given up, and written anew like one that was deleted.
+        confirmed.or_else(|error| if error.is_passing() { Ok(()) } else { Err(error) })
     }
 
     /// A write that changes nothing, for an idle store to notice a disk that hangs or has failed.

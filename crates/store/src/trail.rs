@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use quorum::Change;
+
 use crate::{
     Error, Result,
     entry::{self, Entry},
@@ -25,6 +27,8 @@ pub(crate) struct Trail {
     pub end: Position,
     /// Empty if it is the checkpoint's.
     pub newest_frame: Vec<u8>,
+    /// One more frame, from the witness's copy, and where it is to end. The chain has it, and the disk not yet.
+    pub extension: Option<(Vec<u8>, Position)>,
     pub segment_count: u32,
     pub live: Vec<u32>,
     /// What shows that frames are lost.
@@ -80,11 +84,7 @@ impl Trail {
         'segments: loop {
             while let Some(frame) = frame::parse(&read.bytes[newest.end..], salt, &trail.end.link) {
                 let (link, segment) = (frame.link, trail.live[trail.live.len() - 1]);
-                let entries = entry::decode_all(frame.payload, &mut trail.named)
-                    .map_err(|cause| undecodable(link.number, &cause))?;
-                trail.chain.push(link);
-                trail.frames.push((link.number, entries));
-                trail.bytes += frame.bytes.len() as u64;
+                trail.add(link, frame.payload, frame.bytes.len())?;
                 newest = newest.end..newest.end + frame.bytes.len();
                 trail.end = Position { link, segment, offset: newest.end as u64 };
             }
@@ -112,6 +112,47 @@ impl Trail {
         }
         trail.newest_frame = read.bytes[newest].to_vec();
         Ok(trail)
+    }
+
+    fn add(&mut self, link: Link, payload: &[u8], len: usize) -> Result<()> {
+        let displacing = self.named.displacing;
+        let mut entries =
+            entry::decode_all(payload, &mut self.named).map_err(|cause| undecodable(link.number, &cause))?;
+        if let Some(first) = self.named.displacing.filter(|now| Some(*now) != displacing) {
+            let displaced = self.frames.extract_if(.., |(number, _)| *number >= first.number);
+            // A fact is answered for by any store, and is true beside any state.
+            let is_fact = |entry: &Entry| matches!(entry.change, Change::Facts { .. });
+            entries.extend(displaced.flat_map(|(_, entries)| entries).filter(is_fact));
+        }
+        self.chain.push(link);
+        self.frames.push((link.number, entries));
+        self.bytes += len as u64;
+        Ok(())
+    }
+
+    /// Adds a frame where the log would have put it, so that it needs no room either.
+    pub fn extend(&mut self, payload: &[u8], salt: &Salt, segment_len: u64) -> Result<()> {
+        let mut frame = [&[0; HEADER_LEN], payload].concat();
+        let link = frame::finish(&mut frame, salt, &self.end.link);
+        let (mut end, len) = (Position { link, ..self.end }, frame.len() as u64);
+        if end.lacks_room(len, segment_len)
+            && let Some(&spare) = self.spares().first()
+        {
+            (end.segment, end.offset) = (spare, 0);
+            self.live.push(spare);
+        }
+        self.add(link, payload, frame.len())?;
+        self.extension = Some((frame, Position { offset: end.offset + len, ..end }));
+        Ok(())
+    }
+
+    /// The frames that must be written, in this order, before anything rests on them.
+    ///
+    /// The newest may be in the page cache only. After a failed flush the kernel even counts it as clean, so flushing
+    /// it takes writing it again.
+    pub fn take_unflushed(&mut self) -> impl Iterator<Item = (Vec<u8>, Position)> + use<> {
+        let newest = Some((std::mem::take(&mut self.newest_frame), self.end));
+        newest.filter(|(frame, _)| !frame.is_empty()).into_iter().chain(self.extension.take())
     }
 
     /// The segments that the log does not run through.

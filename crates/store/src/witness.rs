@@ -38,9 +38,13 @@ impl Testimony {
         !self.is_spent && chain.contains(&self.link)
     }
 
+    pub fn is_past(&self, salt: &Salt, end: Link) -> bool {
+        self.store == name_of(salt) && self.link.number > end.number
+    }
+
     /// Whether it speaks of this store, and of a frame that the store's log stops short of.
     pub fn shows_old(&self, salt: &Salt, incarnation: Incarnation, end: Link) -> bool {
-        (self.store == name_of(salt) || self.incarnation == incarnation) && self.link.number > end.number
+        self.is_past(salt, end) || (self.incarnation == incarnation && self.link.number > end.number)
     }
 }
 

@@ -9,6 +9,7 @@ use crate::{
     Result,
     durable_witness::{Anchor, DurableWitness, WitnessId},
     frame::Link,
+    log::Log,
     witness::{StoreName, Witness},
 };
 
@@ -71,8 +72,27 @@ impl Witnesses {
         }
     }
 
+    /// Flushes the log, and returns the bytes written. A trusted store flushes its durable witness meanwhile if it can,
+    /// and then also returns how that went.
+    pub fn flush_log(&mut self, log: &mut Log, admitted: Incarnation) -> Result<(u64, Option<Result<()>>)> {
+        let (before, may_vote) =
+            (log.end().link, self.trusted_in.is_some() && self.standing == Standing::Admitted);
+        let frame = log.finish_only_frame()?.filter(|_| may_vote);
+        let Some(slot) = frame.and_then(|frame| self.durable.slot_for(before, frame, admitted)) else {
+            return Ok((log.flush()?, None));
+        };
+        let mut flushed = Ok(0);
+        let recorded = self.durable.record_beside(slot, &mut || flushed = log.flush());
+        Ok((flushed?, Some(recorded)))
+    }
+
     /// Brings both up to a flushed frame. If that takes a new file, its id must be logged and flushed before any answer.
-    pub fn testify(&mut self, link: Link, admitted: Incarnation) -> Result<Option<WitnessId>> {
+    pub fn testify(
+        &mut self,
+        link: Link,
+        admitted: Incarnation,
+        beside: Option<Result<()>>,
+    ) -> Result<Option<WitnessId>> {
         match (self.trusted_in, self.standing) {
             (Some(incarnation), _) => {
                 self.standing = Standing::Admitted;
@@ -90,7 +110,7 @@ impl Witnesses {
                 return Ok(self.id_to_log());
             }
         }
-        self.durable.record(link, admitted)?;
+        beside.unwrap_or_else(|| self.durable.record(link, admitted))?;
         let id = self.durable.anchor().map(|anchor| anchor.id);
         if self.declared != id {
             self.durable.declare(self.after_reboot == AfterReboot::Trust)?;

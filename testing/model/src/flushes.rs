@@ -122,9 +122,14 @@ impl Model for Flushes {
                 }
             }
         }
-        if now.process == Process::Idle && (log.durable == log.cached || !self.holds(FlushRule::ConfirmAfterLog)) {
+        if now.process == Process::Idle
+            && (log.durable == log.cached || !self.holds(FlushRule::ConfirmAfterLog))
+        {
             let cached = Testimony { named: log.cached, has_copy: false };
-            step(Machine { witness: File { cached, ..witness }, ..*now }, "the witness is written with no copy");
+            step(
+                Machine { witness: File { cached, ..witness }, ..*now },
+                "the witness is written with no copy",
+            );
         }
     }
 
@@ -135,7 +140,9 @@ impl Model for Flushes {
     }
 
     fn is_complete(&self, machine: &Machine) -> bool {
-        machine.was_restored && machine.process == Process::Idle && machine.backup & machine.answered != machine.answered
+        machine.was_restored
+            && machine.process == Process::Idle
+            && machine.backup & machine.answered != machine.answered
     }
 }
 
@@ -148,7 +155,8 @@ impl Flushes {
         let cached = Testimony { named: frames, has_copy: self.holds(FlushRule::HoldCopy) };
         step(Machine { log: File { cached: frames, ..now.log }, ..*now }, "the log is written");
         step(Machine { witness: File { cached, ..now.witness }, ..*now }, "the witness is written");
-        let is_logged = if self.holds(FlushRule::AwaitLog) { now.log.durable } else { now.log.cached } == frames;
+        let is_logged =
+            if self.holds(FlushRule::AwaitLog) { now.log.durable } else { now.log.cached } == frames;
         if is_logged && (now.witness.durable == cached || !self.holds(FlushRule::AwaitWitness)) {
             step(Machine { answered: frames, process: Process::Idle, ..*now }, "the replica answers");
         }
@@ -173,11 +181,17 @@ impl Flushes {
             earlier | newest
         } else {
             let is_sound = !now.was_restored && !now.is_admitted_elsewhere;
-            return step(Machine { broken: is_sound.then_some(Property::RealDisksResume), ..*now }, "a start is refused");
+            return step(
+                Machine { broken: is_sound.then_some(Property::RealDisksResume), ..*now },
+                "a start is refused",
+            );
         };
         let broken = (cached & now.answered != now.answered).then_some(Property::SavedNeverLost);
         // Its own witness is another by now.
         let process = if now.is_admitted_elsewhere { Process::Down } else { Process::Idle };
-        step(Machine { log: File { cached, ..now.log }, process, broken, ..*now }, "the store starts as whole");
+        step(
+            Machine { log: File { cached, ..now.log }, process, broken, ..*now },
+            "the store starts as whole",
+        );
     }
 }

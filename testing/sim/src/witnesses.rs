@@ -1,7 +1,7 @@
 //! Faults that the durable witness must meet, in any number: stores that are put back to backups, original disks on
 //! new machines, and a witness's device that fails or stalls.
 
-use quorum::{Condition, Decision, Time, replicas};
+use quorum::{Condition, Decision, LastVote, Time, replicas};
 use store::{AfterReboot, sim::Snapshot};
 
 use crate::{
@@ -15,14 +15,29 @@ const KEPT: usize = 4;
 /// Copies of a machine's store that its durable witness has to expose: each lacks a frame that was answered for.
 #[derive(Default)]
 pub struct Backups {
-    old: Vec<Snapshot>,
-    /// One has been put in place, and has yet to be opened.
-    pub is_mounted: bool,
+    old: Vec<Backup>,
+    /// It has been put in place, and has yet to be opened.
+    pub mounted: Option<Lack>,
+}
+
+struct Backup {
+    files: Snapshot,
+    run: u64,
+    lack: Lack,
+}
+
+#[derive(Clone, Copy)]
+pub enum Lack {
+    /// The witness may complete it instead, up to this vote.
+    OneFrame(LastVote),
+    More,
 }
 
 impl Backups {
-    pub fn keep(&mut self, backup: Snapshot) {
-        self.old.push(backup);
+    /// A run has flushed a frame with votes up to `vote`, and `before` is from just before that.
+    pub fn note_votes(&mut self, run: u64, vote: LastVote, before: Option<Snapshot>) {
+        self.old.iter_mut().filter(|backup| backup.run == run).for_each(|backup| backup.lack = Lack::More);
+        self.old.extend(before.map(|files| Backup { files, run, lack: Lack::OneFrame(vote) }));
         if self.old.len() > KEPT {
             self.old.remove(1);
         }
@@ -54,8 +69,8 @@ impl World {
 
     fn mount_backup(&mut self, index: u8, place: usize) {
         let host = self.host(index);
-        host.machine.restore(&host.backups.old[place]);
-        host.backups.is_mounted = true;
+        host.machine.restore(&host.backups.old[place].files);
+        host.backups.mounted = Some(host.backups.old[place].lack);
     }
 
     /// Past the fault model, the power goes before the witness's device has caught up.
@@ -66,10 +81,12 @@ impl World {
         }
     }
 
-    pub fn judge_start(&mut self, index: u8, condition: Condition) {
-        let is_backup = std::mem::take(&mut self.host(index).backups.is_mounted);
+    pub fn judge_start(&mut self, index: u8, condition: Condition, held: LastVote) {
+        let Some(lack) = self.host(index).backups.mounted.take() else { return };
         let is_whole = matches!(condition, Condition::Witnessed | Condition::Exact | Condition::Unproven);
-        require!(self.record, !(is_backup && is_whole), "a restored store is exposed", "replica {index}");
+        let is_completed = matches!(lack, Lack::OneFrame(vote) if vote == held);
+        self.record.path(is_whole, "a witness completes a backup");
+        require!(self.record, !is_whole || is_completed, "a restored store is exposed", "replica {index}");
     }
 
     /// Three to five stores are restored, with a blackout or without. The real disks then return in any order.

@@ -30,6 +30,7 @@ fn the_first_seeds_break_no_rule_and_meet_every_kind_of_trouble() {
         ("fault", "WitnessDeviceFails"),
         ("fault", "WitnessStalls"),
         ("path", "a restore just after a witness has stalled"),
+        ("path", "a witness lands before its log"),
         ("fault", "UnreadableValues"),
         ("fault", "LastHolderFails"),
         ("path", "an original disk is attested"),

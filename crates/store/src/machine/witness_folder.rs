@@ -5,6 +5,7 @@ use std::{
     ffi::OsStr,
     fs::{self, File, OpenOptions},
     io::{ErrorKind, Write},
+    ops::Range,
     os::unix::{
         ffi::OsStrExt,
         fs::{FileExt, MetadataExt},
@@ -18,12 +19,15 @@ use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 
 use super::{
-    FolderLock, create_folder, create_whole,
+    FolderLock,
+    beside::Beside,
+    create_folder, create_whole,
     devices::{self, Label},
     impatience::Impatience,
     is_at, lock_folder,
     placement::{self, doubt_about_place, require_well_placed},
     private::make_private,
+    reading::BLOCK,
     sync_folder,
 };
 use crate::{
@@ -48,9 +52,21 @@ struct Home {
     lock: Mutex<Option<FolderLock>>,
 }
 
-struct DurableFile {
+/// About ten times a flush at the highest rate.
+const LARGE_SLOT_BYTES: usize = 128 << 10;
+
+/// Takes an offset and its bytes.
+type Saver = Beside<(usize, Vec<u8>), Result<()>>;
+
+struct OpenFile {
     file: File,
     path: PathBuf,
+}
+
+struct DurableFile {
+    open: Arc<OpenFile>,
+    /// From its first use on.
+    saver: Mutex<Option<Saver>>,
     fingerprint: Fingerprint,
     earlier_fingerprint: Fingerprint,
 }
@@ -194,10 +210,30 @@ fn hold(file: File, path: PathBuf, config: &Config) -> Result<Arc<dyn WitnessFil
         placement::former_labels(config, &labels).map_or_else(|| devices::serials_of(found.dev()), numbers);
     let [fingerprint, earlier_fingerprint] = [numbers(labels), earlier]
         .map(|disks| blake3::hash(&encode(&(born.map(|since| since.as_nanos()), disks))).into());
-    Ok(Arc::new(DurableFile { file, path, fingerprint, earlier_fingerprint }))
+    let open = Arc::new(OpenFile { file, path });
+    Ok(Arc::new(DurableFile { open, saver: Mutex::default(), fingerprint, earlier_fingerprint }))
 }
 
-impl DurableFile {
+impl OpenFile {
+    fn write(&self, offset: usize, bytes: &[u8]) -> Result<()> {
+        passing(self.file.write_all_at(bytes, offset as u64).doing("write", &self.path))
+    }
+
+    fn flush(&self) -> Result<()> {
+        passing(self.file.sync_data().doing("flush", &self.path))?;
+        self.check_in_place()
+    }
+
+    fn len(&self) -> Result<usize> {
+        passing(self.file.metadata().map(|found| found.len() as usize).doing("inspect", &self.path))
+    }
+
+    /// A block at a time, or the kernel would cache it in larger pieces, and a small write would take longer.
+    fn write_zeros(&self, bytes: Range<usize>) -> Result<()> {
+        let write = |at: usize| self.write(at, &[0; BLOCK][..BLOCK.min(bytes.end - at)]);
+        bytes.clone().step_by(BLOCK).try_for_each(write).and_then(|()| self.flush())
+    }
+
     fn check_in_place(&self) -> Result<()> {
         match is_at(&self.file, &self.path) {
             true => Ok(()),
@@ -216,16 +252,40 @@ impl WitnessFile for DurableFile {
     }
 
     fn read(&self) -> Result<Vec<u8>> {
-        self.check_in_place()?;
-        passing(fs::read(&self.path).doing("read", &self.path))
+        self.open.check_in_place()?;
+        passing(fs::read(&self.open.path).doing("read", &self.open.path))
     }
 
     fn write(&self, offset: usize, bytes: &[u8]) -> Result<()> {
-        passing(self.file.write_all_at(bytes, offset as u64).doing("write", &self.path))
+        self.open.write(offset, bytes)
     }
 
     fn flush(&self) -> Result<()> {
-        passing(self.file.sync_data().doing("flush", &self.path))?;
-        self.check_in_place()
+        self.open.flush()
+    }
+
+    fn large_slot_bytes(&self) -> usize {
+        LARGE_SLOT_BYTES
+    }
+
+    fn grow(&self, len: usize) -> Result<()> {
+        let before = self.open.len()?;
+        // On a full disk, a failure must not keep the last of the room.
+        self.open.write_zeros(before..len).inspect_err(|_| _ = self.open.file.set_len(before as u64))
+    }
+
+    fn save_beside(&self, offset: usize, bytes: Vec<u8>, meanwhile: &mut dyn FnMut()) -> Result<()> {
+        let mut saver = self.saver.lock();
+        let saver = saver.get_or_insert_with(|| {
+            let open = self.open.clone();
+            let save =
+                move |(offset, bytes): (_, Vec<u8>)| open.write(offset, &bytes).and_then(|()| open.flush());
+            Beside::start("store-witness", save)
+        });
+        saver.run((offset, bytes), meanwhile)
+    }
+
+    fn void(&self) -> Result<()> {
+        self.open.write_zeros(0..self.open.len()?)
     }
 }

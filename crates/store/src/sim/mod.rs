@@ -205,6 +205,11 @@ impl Machine {
         self.state.lock().witness_flushes_fail = fail;
     }
 
+    /// No durable witness can grow while it is.
+    pub fn set_witness_device_full(&self, full: bool) {
+        self.state.lock().witness_device_is_full = full;
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         let state = self.state.lock();
         Snapshot(state.files.clone(), state.witness_device.clone())

@@ -15,6 +15,9 @@ use crate::{
     witness::StoreName,
 };
 
+/// Some frames outgrow it.
+const LARGE_SLOT_BYTES: usize = 4096;
+
 #[derive(Clone, Default)]
 pub(super) struct WitnessDevice(BTreeMap<StoreName, FakeFile>);
 
@@ -96,9 +99,8 @@ impl Handle {
 
     fn change(&self, change: impl FnOnce(&mut FakeFile)) -> Result<()> {
         let state = &mut *self.state.lock();
-        let mut file = self.file(state)?;
-        change(&mut file);
-        state.atomically(false, |state| _ = state.witness_device.0.insert(self.store, file))
+        self.file(state)?;
+        state.atomically(false, |state| state.witness_device.0.get_mut(&self.store).map_or((), change))
     }
 }
 
@@ -120,5 +122,43 @@ impl WitnessFile for Handle {
     fn flush(&self) -> Result<()> {
         check_flush(&self.state.lock())?;
         self.change(|file| file.write_back(|| true))
+    }
+
+    fn large_slot_bytes(&self) -> usize {
+        LARGE_SLOT_BYTES
+    }
+
+    fn grow(&self, len: usize) -> Result<()> {
+        let state = &mut *self.state.lock();
+        self.file(state)?;
+        if state.witness_device_is_full {
+            return Err(Error::WitnessFailed("the simulated device is full".to_owned()));
+        }
+        state
+            .witness_device
+            .0
+            .entry(self.store)
+            .and_modify(|file| Arc::make_mut(&mut file.flushed).resize(len, 0));
+        Ok(())
+    }
+
+    /// The log's write falls before, between or after the two steps.
+    fn save_beside(&self, offset: usize, bytes: Vec<u8>, meanwhile: &mut dyn FnMut()) -> Result<()> {
+        let (turn, mut saved) = (self.state.lock().rng.random_range(0..3), Ok(()));
+        let steps: [&dyn Fn() -> Result<()>; 3] =
+            [&|| self.write(offset, &bytes), &|| self.flush(), &|| Ok(())];
+        for (place, step) in steps.into_iter().enumerate() {
+            if place == turn {
+                meanwhile();
+            }
+            saved = saved.and_then(|()| step());
+        }
+        saved
+    }
+
+    fn void(&self) -> Result<()> {
+        self.change(|file| {
+            (file.flushed, file.unflushed) = (vec![0; file.flushed.len()].into(), BTreeMap::new())
+        })
     }
 }

@@ -91,6 +91,7 @@ fn a_damaged_backup_is_lost_for_every_record_whichever_witness_shows_it() {
         let (machine, mut store, mut model) = filled();
         let backup = machine.snapshot();
         checkpoint(&mut store, &mut model, 1..2);
+        store.confirm_last_frame().unwrap();
         if is_image {
             machine.restore_image(&backup);
         } else {

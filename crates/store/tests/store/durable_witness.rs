@@ -16,18 +16,25 @@ use crate::{
     witness::{save, trusted_replica},
 };
 
-fn after_reboot(machine: &Machine) -> Condition {
+pub fn after_reboot(machine: &Machine) -> Condition {
     machine.power_loss();
     machine.open().unwrap().condition
 }
 
-fn start(machine: &Machine) -> (Store, Model) {
+pub fn start(machine: &Machine) -> (Store, Model) {
     let opened = machine.open().unwrap();
     (opened.store, Model { image: opened.image, ..Model::default() })
 }
 
+/// For a backup that lacks only the last frame, when the power goes just after its answer.
+fn assert_exposed_or_completed(machine: &Machine, answered: &Model) {
+    machine.power_loss();
+    let opened = machine.open().unwrap();
+    assert!(opened.is_exposed || (opened.took_copy && opened.image == answered.image));
+}
+
 /// Through several checkpoints.
-fn run_long(store: &mut Store, model: &mut Model) {
+pub fn run_long(store: &mut Store, model: &mut Model) {
     for _ in 0..60 {
         save(store, model);
         Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
@@ -39,6 +46,7 @@ fn backed_up(seed: u64) -> (Machine, Snapshot, Snapshot) {
     let (machine, mut store, mut model) = trusted_replica(seed);
     let backup = machine.snapshot();
     save(&mut store, &mut model);
+    store.confirm_last_frame().unwrap();
     let real = machine.snapshot();
     (machine, backup, real)
 }
@@ -130,7 +138,7 @@ fn a_seal_and_a_promise_are_witnessed_before_they_are_answered() {
         store.append([model.apply(change)]).unwrap();
         store.flush().unwrap();
         machine.restore(&backup);
-        assert_eq!(after_reboot(&machine), Condition::Blank);
+        assert_exposed_or_completed(&machine, &model);
     }
 }
 
@@ -147,7 +155,7 @@ fn an_update_is_witnessed_before_it_is_answered_whatever_becomes_of_the_witnesss
         }
         store.flush().unwrap();
         machine.restore(&backup);
-        assert_eq!(after_reboot(&machine), Condition::Blank, "seed {seed}");
+        assert_exposed_or_completed(&machine, &model);
     }
 }
 
@@ -357,6 +365,7 @@ fn trusting_after_reboot(seed: u64) -> (Machine, Snapshot) {
     let (mut store, mut model) = start(&machine);
     let backup = machine.snapshot();
     save(&mut store, &mut model);
+    store.confirm_last_frame().unwrap();
     (machine, backup)
 }
 

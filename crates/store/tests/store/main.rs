@@ -15,6 +15,7 @@ mod releases;
 mod scrub;
 mod sectors;
 mod shipping;
+mod side_by_side;
 mod threads;
 mod tokens;
 mod traffic;

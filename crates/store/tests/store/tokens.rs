@@ -72,6 +72,7 @@ fn a_store_that_is_not_whole_has_none() {
     let backup = machine.snapshot();
     draw(&mut store, 1).unwrap();
     save(&mut store, &mut model);
+    store.confirm_last_frame().unwrap();
     machine.restore(&backup);
     assert_eq!(after_reboot(&machine), (Condition::Blank, Tokens::default()));
 }

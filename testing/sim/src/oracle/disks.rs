@@ -69,6 +69,10 @@ impl Oracle {
         self.check_all_held();
     }
 
+    pub fn flushed_vote(&self, index: u8) -> quorum::LastVote {
+        self.disks[usize::from(index)].meta.last_vote
+    }
+
     /// Checks a record as soon as the replica makes it.
     pub fn written(&mut self, index: u8, write: &Write) {
         let Some(record) = &write.channel else { return };
@@ -125,8 +129,8 @@ impl Oracle {
         for write in writes {
             if let Change::Meta(meta) = write.change {
                 rejoined |= meta.trusted && !disk.meta.trusted;
-                disk.meta = meta;
             }
+            disk.meta.follow(&write.change);
             if let Change::Promises(node, promises) = write.change {
                 disk.promises.insert(node, promises);
             }
