@@ -43,8 +43,8 @@ At first only seals and promises waited for the witness's flush, and we allowed 
 | In the background | The model signs a revoked state (`UpdateWaits`) |
 | Beside the log's flush of the same frame | A power cut can leave the witness a frame ahead. The sound store then has the very bytes of a backup that lacks one answered update, so it must count as exposed, and a blackout under load could stop the cluster for good (`LogFirst`) |
 | Beside the log's flush of the next frame | Safe, and not built. An update still waits for two flushes. On paper it saves half a flush of queueing |
-| Beside the same frame, with a copy of that frame in the witness | Not built. It would save the second wait, but puts secrets on that disk and needs a new format |
-| **After the log, before any answer** | Chosen. It deleted a thread, a brake and three locks |
+| Beside the same frame, with a copy of that frame in the witness | Not built at first, since it puts secrets on that disk and needs a new format. [Built since](side-by-side.md) |
+| **After the log, before any answer** | Chosen for 0.6.0. It deleted a thread, a brake and three locks |
 
 At 3,000 updates a second on 40,000 channels, with five replicas on one idle machine of 32 cores and store and witness on one disk, the p50 went from 1.92 to 2.96 ms and the p99 from 4.36 to 5.54 ms. Those are medians of three alternating runs of 20 s. The CPU was unchanged.
 

@@ -11,4 +11,4 @@
 
 **Fix.** The witness is flushed with every flush of the log, before any answer. The background flush, its brake and the list of answers that had to wait are gone.
 
-**Cost.** Each update waits for [two flushes in turn](../durable-witness.md#every-answer-waits).
+**Cost.** Each update waits for the witness too, which is [flushed beside the log](../side-by-side.md).
