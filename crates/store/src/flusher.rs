@@ -211,7 +211,7 @@ impl<T> Shared<T> {
                     probe_at = Instant::now() + PROBE_EVERY;
                 }
 
-                if !crate::trial::on('g') { thread::sleep(next_batch_at.saturating_duration_since(Instant::now())); }
+                thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             } else {
                 done(waiting.drain(..));
             }

@@ -357,7 +357,7 @@ impl Disk for Folder {
             }
             written => written,
         };
-        let flushed = written.and_then(|()| crate::trial::sync(file));
+        let flushed = written.and_then(|()| file.sync_data());
         self.pace.log_flushed(start.elapsed());
         flushed.doing("flush the log in", &self.path)?;
         // An answer follows, and the next start would not find this write.

@@ -220,7 +220,7 @@ impl OpenFile {
     }
 
     fn flush(&self) -> Result<()> {
-        passing(crate::trial::sync(&self.file).doing("flush", &self.path))?;
+        passing(self.file.sync_data().doing("flush", &self.path))?;
         self.check_in_place()
     }
 
@@ -275,37 +275,11 @@ impl WitnessFile for DurableFile {
     }
 
     fn save_beside(&self, offset: usize, bytes: Vec<u8>, meanwhile: &mut dyn FnMut()) -> Result<()> {
-        use crate::trial::{on, start_writing};
-        if on('n') {
-            meanwhile();
-            return self.open.write(offset, &bytes);
-        }
-        if on('k') || on('e') {
-            self.open.write(offset, &bytes).unwrap();
-            start_writing(&self.open.file);
-        }
-        if on('k') {
-            meanwhile();
-            return self.open.flush();
-        }
         let mut saver = self.saver.lock();
         let saver = saver.get_or_insert_with(|| {
             let open = self.open.clone();
-            let flags = rustix::fs::OFlags::DIRECT.bits() as i32;
-            let direct = std::os::unix::fs::OpenOptionsExt::custom_flags(OpenOptions::new().write(true), flags).open(&open.path).unwrap();
-            let memory = Mutex::new(vec![0u8; LARGE_SLOT_BYTES + BLOCK]);
-            let save = move |(offset, bytes): (usize, Vec<u8>)| {
-                if on('d') {
-                    let mut memory = memory.lock();
-                    let start = memory.as_ptr().align_offset(BLOCK);
-                    let aligned = &mut memory[start..start + bytes.len().next_multiple_of(BLOCK)];
-                    aligned[..bytes.len()].copy_from_slice(&bytes);
-                    direct.write_all_at(aligned, offset as u64).unwrap();
-                } else if !on('e') {
-                    open.write(offset, &bytes)?;
-                }
-                open.flush()
-            };
+            let save =
+                move |(offset, bytes): (_, Vec<u8>)| open.write(offset, &bytes).and_then(|()| open.flush());
             Beside::start("store-witness", save)
         });
         saver.run((offset, bytes), meanwhile)
