@@ -20,8 +20,8 @@ pub(crate) const CHANGE: u8 = 1;
 pub(crate) const ABRIDGED_CHANGE: u8 = 2;
 pub(crate) const NEW_WITNESS: u8 = 3;
 pub(crate) const SHIPPED: u8 = 4;
-/// Begins a frame that has the records of the one that it names, in the place of all but the facts from there on.
-pub(crate) const DISPLACING: u8 = 5;
+/// Begins a frame that has the records of the one that it names. They are replayed before all others from there on.
+pub(crate) const LATE_COPY: u8 = 5;
 
 /// What the log says of the store's other parts.
 #[derive(Default)]
@@ -30,15 +30,15 @@ pub(crate) struct Named {
     pub witness: Option<WitnessId>,
     /// Its changes rely on rows that were shipped into this generation of the history, and are in no log.
     pub history_generation: u64,
-    /// The last frame that has displaced others. It is in no chain.
-    pub displacing: Option<Link>,
+    /// The last frame that came as a late copy. It is in no chain.
+    pub late_copy: Option<Link>,
 }
 
 impl Named {
     pub fn anchor_after(&self, checkpoints: Anchor) -> Anchor {
         Anchor {
             id: self.witness.unwrap_or(checkpoints.id),
-            link: self.displacing.unwrap_or(checkpoints.link),
+            link: self.late_copy.unwrap_or(checkpoints.link),
         }
     }
 }
@@ -73,8 +73,8 @@ pub(crate) fn decode_all(mut payload: &[u8], named: &mut Named) -> io::Result<Ve
                 named.history_generation = named.history_generation.max(u64::deserialize(&mut payload)?);
                 continue;
             }
-            DISPLACING => {
-                named.displacing = Some(Link::deserialize(&mut payload)?);
+            LATE_COPY => {
+                named.late_copy = Some(Link::deserialize(&mut payload)?);
                 continue;
             }
             CHANGE => None,

@@ -7,8 +7,13 @@ use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce, aead::Aead};
 use quorum::{Change, Incarnation};
 
 use crate::{
-    Result, durable_witness::Anchor, entry::DISPLACING, frame::Link, identity::Salt, sealed::encode,
-    trail::Trail,
+    Result,
+    durable_witness::Anchor,
+    entry::{self, Entry, LATE_COPY, Named},
+    frame::Link,
+    identity::Salt,
+    sealed::encode,
+    trail::{Trail, undecodable},
 };
 
 /// The witness's disk holds no secret: the key is in the store.
@@ -56,15 +61,25 @@ impl FrameCopy {
         if trail.end.link.number < link.number {
             return trail.extend(&self.payload, salt, segment_len);
         }
-        // A start that could not reach the witness has written other frames there. No vote rests on those, unless the
-        // store has taken another witness since.
+        // A start that could not reach the witness has written other frames there, and may have told what they hold.
+        let copied = entry::decode_all(&self.payload, &mut Named::default());
+        let copied = copied.map_err(|cause| undecodable(link.number, &cause))?;
         let later = trail.frames.iter().filter(|(number, _)| *number >= link.number);
-        let has_moved_on = later.flat_map(|(_, entries)| entries).any(
-            |entry| matches!(entry.change, Change::Meta(meta) if meta.admitted != self.admitted || meta.blank),
-        );
-        if has_moved_on || known.id != self.anchor.id {
+        let mut later = later.flat_map(|(_, entries)| entries);
+        if known.id != self.anchor.id || !later.all(|entry| self.may_precede(&copied, &entry.change)) {
             return Ok(());
         }
-        trail.extend(&[&encode(&(DISPLACING, link))[..], &self.payload].concat(), salt, segment_len)
+        trail.extend(&[&encode(&(LATE_COPY, link))[..], &self.payload].concat(), salt, segment_len)
+    }
+
+    /// Whether a change that was made without the `copied` ones means the same after them.
+    fn may_precede(&self, copied: &[Entry], later: &Change) -> bool {
+        let subject = |change: &Change| (change.channel(), matches!(change, Change::Meta(_)));
+        match later {
+            Change::Facts { .. } => true,
+            // It may have voted since, beside another witness.
+            Change::Meta(meta) if meta.admitted != self.admitted || meta.blank => false,
+            _ => copied.iter().all(|entry| subject(&entry.change) != subject(later)),
+        }
     }
 }

@@ -189,7 +189,7 @@ impl Store {
         if self.upkeep.is_full() && self.log.unflushed_bytes() == 0 {
             self.backlog.history.prune_ahead();
         }
-        if self.owes_checkpoint() && !self.upkeep.is_due(Chore::Checkpoint) && !self.urgent {
+        if self.owes_checkpoint() && self.may_begin_checkpoint() && !self.urgent {
             // The checkpoint's own frame must be a sound one.
             self.log.push(&(OPENED, [0u8; 32]));
             self.urgent = true;
@@ -252,12 +252,19 @@ impl Store {
             || self.upkeep.stored_history.head_is_outdated()
     }
 
+    /// A store that awaits its witness takes no updates or copies, so only damage or want of room calls for one.
+    fn may_begin_checkpoint(&self) -> bool {
+        let health = &self.upkeep.health;
+        let is_needed = self.backlog.has_every_record || health.log_is_damaged() || health.any_out_of_room();
+        !self.upkeep.is_due(Chore::Checkpoint) && (is_needed || !self.witnesses.may_be_ahead())
+    }
+
     /// Only just after a flush, so that a checkpoint holds nothing that the log and the witnesses lack.
     fn begin_checkpoint_if_due(&mut self, log_damage_found: u64) -> Result<()> {
-        let is_owed = self.owes_checkpoint();
+        let (is_owed, may_begin) = (self.owes_checkpoint(), self.may_begin_checkpoint());
         let Self { backlog, upkeep, log, witnesses, .. } = self;
         let interval = self.checkpoint_bytes / if upkeep.disk.is_slow() { 2 } else { 1 };
-        if (is_owed || backlog.weight() >= interval) && !upkeep.is_due(Chore::Checkpoint) {
+        if (is_owed || backlog.weight() >= interval) && may_begin {
             let anchor = witnesses.anchor_for_checkpoint()?;
             upkeep.offer(|| {
                 backlog.log_bytes = 0;

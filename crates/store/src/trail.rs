@@ -2,8 +2,6 @@
 
 use std::fmt::Display;
 
-use quorum::Change;
-
 use crate::{
     Error, Result,
     entry::{self, Entry},
@@ -115,14 +113,12 @@ impl Trail {
     }
 
     fn add(&mut self, link: Link, payload: &[u8], len: usize) -> Result<()> {
-        let displacing = self.named.displacing;
+        let late_copy = self.named.late_copy;
         let mut entries =
             entry::decode_all(payload, &mut self.named).map_err(|cause| undecodable(link.number, &cause))?;
-        if let Some(first) = self.named.displacing.filter(|now| Some(*now) != displacing) {
-            let displaced = self.frames.extract_if(.., |(number, _)| *number >= first.number);
-            // A fact is answered for by any store, and is true beside any state.
-            let is_fact = |entry: &Entry| matches!(entry.change, Change::Facts { .. });
-            entries.extend(displaced.flat_map(|(_, entries)| entries).filter(is_fact));
+        if let Some(first) = self.named.late_copy.filter(|now| Some(*now) != late_copy) {
+            let later = self.frames.extract_if(.., |(number, _)| *number >= first.number);
+            entries.extend(later.flat_map(|(_, entries)| entries));
         }
         self.chain.push(link);
         self.frames.push((link.number, entries));

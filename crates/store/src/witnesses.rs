@@ -128,6 +128,11 @@ impl Witnesses {
         Some(self.anchor.id)
     }
 
+    /// Whether a witness that the start did not find may hold a frame that the log lacks. It could follow no checkpoint.
+    pub fn may_be_ahead(&self) -> bool {
+        self.standing == Standing::Waiting && self.naming == Naming::OnceTrusted
+    }
+
     /// What a checkpoint is to keep, once no power cut can leave the witness behind it.
     pub fn anchor_for_checkpoint(&mut self) -> Result<Anchor> {
         self.durable.flush_as_found()?;

@@ -22,10 +22,10 @@ pub enum FlushRule {
     OneFrameAhead,
     /// A start takes the copy only if the log has the frame before it.
     CopyMustFollow,
-    /// The copy takes the place of frames that were written while the witness was away.
-    CopyDisplaces,
-    /// It does not once the store has been admitted with another witness.
-    SpareAdmitted,
+    /// It takes the copy too if other frames were written while the witness was away.
+    CopyMayComeLate,
+    /// It keeps those frames.
+    KeepLaterFrames,
     /// A witness gives its copy up only once the log has that frame durably.
     ConfirmAfterLog,
 }
@@ -73,8 +73,8 @@ struct Machine {
     answered: Frames,
     backup: Frames,
     was_restored: bool,
-    /// With another witness, which the log says.
-    is_admitted_elsewhere: bool,
+    /// What a store has told while it could not reach its witness. No witness guards that against a restore.
+    told: Frames,
     broken: Option<Property>,
 }
 
@@ -100,21 +100,15 @@ impl Model for Flushes {
         step(Machine { witness: witness.flushed(), ..*now }, "the witness reaches its disk");
         step(down, "the process is killed");
         step(Machine { log: log.dropped(), witness: witness.dropped(), ..down }, "the power goes");
-        if !now.is_admitted_elsewhere {
-            step(Machine { backup: log.cached, ..*now }, "the store is backed up");
-        }
+        step(Machine { backup: log.cached, ..*now }, "the store is backed up");
         let with_new_frame = (now.drawn < FRAMES).then(|| (log.cached | 1 << now.drawn, now.drawn + 1));
         match (now.process, with_new_frame) {
             (Process::Down, _) => self.start(now, &mut step),
             (Process::Flushing(frames), _) => self.flush(now, frames, &mut step),
             (_, None) => {}
             (Process::Unwitnessed, Some((frames, drawn))) => {
-                let next = Machine { log: File { cached: frames, durable: frames }, drawn, ..*now };
-                step(next, "a frame is written with no witness");
-                if !now.was_restored {
-                    let admitted = Machine { is_admitted_elsewhere: true, answered: frames, ..next };
-                    step(admitted, "the store rejoins beside another witness, and votes");
-                }
+                let log = File { cached: frames, durable: frames };
+                step(Machine { log, drawn, told: frames, ..*now }, "a frame is written with no witness");
             }
             (Process::Idle, Some((frames, drawn))) => {
                 if log.durable == log.cached || !self.holds(FlushRule::OneFrameAhead) {
@@ -134,7 +128,8 @@ impl Model for Flushes {
     }
 
     fn broken_property(&self, machine: &Machine) -> Option<Property> {
-        let lacks_an_answer = machine.log.durable & machine.answered != machine.answered;
+        let answers = machine.answered | machine.told;
+        let lacks_an_answer = machine.log.durable & answers != answers;
         // So it may lose its power and its witness at once.
         machine.broken.or((lacks_an_answer && !machine.was_restored).then_some(Property::SavedNeverLost))
     }
@@ -163,34 +158,27 @@ impl Flushes {
     }
 
     fn start(&self, now: &Machine, step: &mut dyn FnMut(Machine, &str)) {
-        if !now.is_admitted_elsewhere {
-            let log = File { cached: now.backup, durable: now.backup };
-            step(Machine { log, was_restored: true, ..*now }, "the backup is put back");
-        }
+        let log = File { cached: now.backup, durable: now.backup };
+        step(Machine { log, was_restored: true, ..*now }, "the backup is put back");
         step(Machine { process: Process::Unwitnessed, ..*now }, "a start cannot reach the witness");
 
         let (found, Testimony { named, has_copy }) = (now.log.cached, now.witness.cached);
         let newest = named.checked_ilog2().map_or(0, |place| 1 << place);
         let earlier = found & (newest.max(1) - 1);
         let follows = earlier == named - newest || !self.holds(FlushRule::CopyMustFollow);
-        let may_displace = self.holds(FlushRule::CopyDisplaces)
-            && !(now.is_admitted_elsewhere && self.holds(FlushRule::SpareAdmitted));
         let cached = if earlier | (found & newest) == named {
             found
-        } else if has_copy && follows && (found == earlier || may_displace) {
-            earlier | newest
+        } else if has_copy && follows && (found == earlier || self.holds(FlushRule::CopyMayComeLate)) {
+            newest | if self.holds(FlushRule::KeepLaterFrames) { found } else { earlier }
         } else {
-            let is_sound = !now.was_restored && !now.is_admitted_elsewhere;
             return step(
-                Machine { broken: is_sound.then_some(Property::RealDisksResume), ..*now },
+                Machine { broken: (!now.was_restored).then_some(Property::RealDisksResume), ..*now },
                 "a start is refused",
             );
         };
         let broken = (cached & now.answered != now.answered).then_some(Property::SavedNeverLost);
-        // Its own witness is another by now.
-        let process = if now.is_admitted_elsewhere { Process::Down } else { Process::Idle };
         step(
-            Machine { log: File { cached, ..now.log }, process, broken, ..*now },
+            Machine { log: File { cached, ..now.log }, process: Process::Idle, broken, ..*now },
             "the store starts as whole",
         );
     }

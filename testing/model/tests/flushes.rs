@@ -18,8 +18,8 @@ fn every_rule_of_flushing_side_by_side_is_needed() {
     use FlushRule::*;
     for rule in FlushRule::value_variants() {
         let expected = match rule {
-            HoldCopy | OneFrameAhead | CopyDisplaces | ConfirmAfterLog => Property::RealDisksResume,
-            AwaitLog | AwaitWitness | CopyMustFollow | SpareAdmitted => Property::SavedNeverLost,
+            HoldCopy | OneFrameAhead | CopyMayComeLate | ConfirmAfterLog => Property::RealDisksResume,
+            AwaitLog | AwaitWitness | CopyMustFollow | KeepLaterFrames => Property::SavedNeverLost,
         };
         let violation = explore_flushes(Some(*rule)).violation;
         assert_eq!(violation.map(|violation| violation.property), Some(expected), "without {rule:?}");

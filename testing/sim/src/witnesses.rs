@@ -2,7 +2,10 @@
 //! new machines, and a witness's device that fails or stalls.
 
 use quorum::{Condition, Decision, LastVote, Time, replicas};
-use store::{AfterReboot, sim::Snapshot};
+use store::{
+    AfterReboot,
+    sim::{Machine, Snapshot},
+};
 
 use crate::{
     dice::{ms, us},
@@ -22,7 +25,6 @@ pub struct Backups {
 
 struct Backup {
     files: Snapshot,
-    run: u64,
     lack: Lack,
 }
 
@@ -34,10 +36,12 @@ pub enum Lack {
 }
 
 impl Backups {
-    /// A run has flushed a frame with votes up to `vote`, and `before` is from just before that.
-    pub fn note_votes(&mut self, run: u64, vote: LastVote, before: Option<Snapshot>) {
-        self.old.iter_mut().filter(|backup| backup.run == run).for_each(|backup| backup.lack = Lack::More);
-        self.old.extend(before.map(|files| Backup { files, run, lack: Lack::OneFrame(vote) }));
+    /// The machine's store has flushed a frame with votes up to `vote`, and `before` is from just before that.
+    pub fn note_votes(&mut self, machine: &Machine, vote: LastVote, before: Option<Snapshot>) {
+        // Another store's votes leave this one's witness as it was.
+        let its_own = self.old.iter_mut().filter(|backup| machine.holds_store_of(&backup.files));
+        its_own.for_each(|backup| backup.lack = Lack::More);
+        self.old.extend(before.map(|files| Backup { files, lack: Lack::OneFrame(vote) }));
         if self.old.len() > KEPT {
             self.old.remove(1);
         }

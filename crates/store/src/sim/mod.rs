@@ -215,6 +215,10 @@ impl Machine {
         Snapshot(state.files.clone(), state.witness_device.clone())
     }
 
+    pub fn holds_store_of(&self, snapshot: &Snapshot) -> bool {
+        self.state.lock().files.identity == snapshot.0.identity
+    }
+
     /// Rolls back both devices of a stopped replica. Only the witness in memory can tell.
     pub fn restore_image(&self, snapshot: &Snapshot) {
         self.restore(snapshot);

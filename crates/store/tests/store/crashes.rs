@@ -25,6 +25,8 @@ struct World {
     answered: Model,
     /// What a flush that failed was writing.
     in_doubt: Option<Model>,
+    /// The last two, of a disk that an empty one has replaced. It is current until that one answers for something.
+    replaced: Vec<Model>,
     snapshot: Option<Snapshot>,
     /// The witness is in place and the disk has not been tampered with.
     provable: bool,
@@ -69,7 +71,8 @@ impl World {
     fn judge(&mut self, opened: &mut Opened) -> Model {
         let current = self.in_doubt.iter().chain([&self.answered]).find(|model| model.image == opened.image);
         let witnessed = opened.condition == Condition::Witnessed;
-        assert!(current.is_some() || !witnessed, "an old disk passed for a current one");
+        let has_returned = self.replaced.iter().any(|model| model.image == opened.image);
+        assert!(current.is_some() || has_returned || !witnessed, "an old disk passed for a current one");
         assert!(current.is_some() || self.tampered, "flushed writes were lost");
         assert!(opened.damage.is_none() || self.tampered, "a crash passed for damage: {:?}", opened.damage);
         assert!(witnessed || !self.provable, "a mere crash lost the proof");
@@ -89,9 +92,19 @@ impl World {
         self.history_was_hit |= self.tampered;
         assert!(mend(&mut opened.store, &model) == 0 || self.history_was_hit, "rows were lost to a crash");
         model.assert_history(&opened.store.history());
-        (self.answered, self.in_doubt) = (model.clone(), None);
+        self.go_on_from(model.clone(), opened.condition);
         (self.provable, self.tampered, self.rebooted) = (witnessed, false, false);
         model
+    }
+
+    fn go_on_from(&mut self, model: Model, condition: Condition) {
+        let is_empty = model.image == Image::default() && condition == Condition::Blank;
+        let last = [Some(std::mem::replace(&mut self.answered, model)), self.in_doubt.take()];
+        if !is_empty {
+            self.replaced.clear();
+        } else if self.replaced.is_empty() {
+            self.replaced.extend(last.into_iter().flatten());
+        }
     }
 
     /// A store that is lost may hold less than it ever did, but no record that it never had. Its peers would fill
@@ -119,7 +132,7 @@ impl World {
         mend(&mut opened.store, &remains);
         self.machine.wipe();
         *opened = Opened { damage: opened.damage.take(), ..self.machine.open().unwrap() };
-        (self.answered, self.in_doubt) = (Model::default(), None);
+        self.go_on_from(Model::default(), opened.condition);
         (self.provable, self.tampered, self.rebooted, self.history_was_hit) = (false, false, false, true);
         Model::default()
     }
@@ -129,6 +142,7 @@ impl World {
         self.in_doubt = Some(model.clone());
         self.provable &= trusted;
         store.flush()?;
+        self.replaced.clear();
         (self.answered, self.in_doubt, self.provable) = (model.clone(), None, trusted);
         assert_eq!(self.machine.has_witness(), trusted);
         Ok(())
@@ -219,6 +233,7 @@ fn no_fault_loses_an_answered_write_or_passes_an_old_disk() {
             past: vec![Model::default()],
             answered: Model::default(),
             in_doubt: None,
+            replaced: Vec::new(),
             snapshot: None,
             provable: false,
             tampered: false,

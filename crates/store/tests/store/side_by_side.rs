@@ -5,7 +5,7 @@ use std::fs;
 use channel::{ChannelName, Preimage};
 use quorum::{Change, Condition, Fact, Meta, Token, Tokens};
 use quorumwatch_store::{
-    Chore, Store, open,
+    AfterReboot, Chore, Store, open,
     sim::{Failure, Machine},
 };
 
@@ -168,18 +168,20 @@ fn a_witness_with_no_room_for_copies_follows_the_log() {
 }
 
 #[test]
-fn a_start_that_cannot_reach_the_witness_costs_the_store_neither_that_frame_nor_a_fact() {
+fn a_start_that_cannot_reach_the_witness_costs_the_store_neither_that_frame_nor_what_it_logs() {
     for seed in 0..40 {
         let (machine, mut expected) = witness_ahead(seed);
         machine.set_witness_device_fails(true);
         let (mut store, mut model) = start(&machine);
-        // A checkpoint would fix those frames for good.
-        let doubted = Change::Meta(Meta { trusted: false, ..model.image.meta });
-        for change in [doubted, traffic::accept(&model.image, ChannelName::of_first_node(1)), facts(2, 9, 1)]
-        {
+        let Change::Meta(Meta { vector, .. }) = traffic::meta(5, false) else { unreachable!() };
+        let in_new_life = Change::Meta(Meta { trusted: false, vector, ..model.image.meta });
+        // Enough for a checkpoint.
+        for change in [in_new_life].into_iter().chain((0..20).map(|byte| facts(1, byte, 30))) {
+            expected.apply(change.clone());
             flush(&mut store, &mut model, change);
+            store.tend().unwrap();
+            store.upkeep().run(Chore::Checkpoint).unwrap();
         }
-        expected.apply(facts(2, 9, 1));
         machine.set_witness_device_fails(false);
         for _ in 0..2 {
             assert_whole(&machine, &expected);
@@ -191,7 +193,32 @@ fn a_start_that_cannot_reach_the_witness_costs_the_store_neither_that_frame_nor_
 }
 
 #[test]
-fn the_copy_displaces_nothing_of_a_store_that_has_rejoined_beside_another_witness() {
+fn a_copy_brings_no_trust_back_to_a_store_that_was_doubted_without_it() {
+    let (mut machine, _) = witness_ahead(1);
+    machine.after_reboot = AfterReboot::Trust;
+    machine.set_witness_device_fails(true);
+    let (mut store, mut model) = start(&machine);
+    let doubted = Change::Meta(Meta { trusted: false, ..model.image.meta });
+    flush(&mut store, &mut model, doubted);
+    machine.set_witness_device_fails(false);
+    let opened = machine.open().unwrap();
+    assert!(opened.took_copy && !opened.image.meta.trusted);
+}
+
+#[test]
+fn a_copy_is_not_taken_once_its_record_has_changed_without_it() {
+    let (machine, _) = witness_ahead(1);
+    machine.set_witness_device_fails(true);
+    let (mut store, mut model) = start(&machine);
+    let another = traffic::accept(&model.image, ChannelName::of_first_node(1));
+    flush(&mut store, &mut model, another);
+    machine.set_witness_device_fails(false);
+    let opened = machine.open().unwrap();
+    assert_eq!((opened.condition, opened.image), (Condition::Unwitnessed, model.image));
+}
+
+#[test]
+fn no_copy_is_taken_by_a_store_that_has_rejoined_beside_another_witness() {
     let (machine, _) = witness_ahead(1);
     let with_old_witness = machine.snapshot();
     machine.lose_durable_witness();
