@@ -125,6 +125,12 @@ pub(crate) fn abridge<'a>(
 }
 
 impl Entry {
+    /// Whether one of them is to the same channel, or both are to the replica's own record, or both to neither.
+    pub fn shares_subject_with(&self, others: &[Self]) -> bool {
+        let subject = |entry: &Self| (entry.change.channel(), matches!(entry.change, Change::Meta(_)));
+        others.iter().any(|other| subject(other) == subject(self))
+    }
+
     /// The change as it was made. `None` if `held` lacks what was left out.
     pub fn in_full(self, held: Option<&Channel>) -> Option<Change> {
         let Self { mut change, left_out } = self;

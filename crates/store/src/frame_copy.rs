@@ -66,20 +66,19 @@ impl FrameCopy {
         let copied = copied.map_err(|cause| undecodable(link.number, &cause))?;
         let later = trail.frames.iter().filter(|(number, _)| *number >= link.number);
         let mut later = later.flat_map(|(_, entries)| entries);
-        if known.id != self.anchor.id || !later.all(|entry| self.may_precede(&copied, &entry.change)) {
+        if known.id != self.anchor.id || !later.all(|entry| self.may_precede(&copied, entry)) {
             return Ok(());
         }
         trail.extend(&[&encode(&(LATE_COPY, link))[..], &self.payload].concat(), salt, segment_len)
     }
 
-    /// Whether a change that was made without the `copied` ones means the same after them.
-    fn may_precede(&self, copied: &[Entry], later: &Change) -> bool {
-        let subject = |change: &Change| (change.channel(), matches!(change, Change::Meta(_)));
-        match later {
+    /// Whether a change that was made without the `copied` ones means the same after them, or can be spared.
+    fn may_precede(&self, copied: &[Entry], later: &Entry) -> bool {
+        match later.change {
             Change::Facts { .. } => true,
             // It may have voted since, beside another witness.
             Change::Meta(meta) if meta.admitted != self.admitted || meta.blank => false,
-            _ => copied.iter().all(|entry| subject(&entry.change) != subject(later)),
+            _ => !later.change.needs_flush() || !later.shares_subject_with(copied),
         }
     }
 }

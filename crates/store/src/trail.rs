@@ -118,7 +118,10 @@ impl Trail {
             entry::decode_all(payload, &mut self.named).map_err(|cause| undecodable(link.number, &cause))?;
         if let Some(first) = self.named.late_copy.filter(|now| Some(*now) != late_copy) {
             let later = self.frames.extract_if(.., |(number, _)| *number >= first.number);
-            entries.extend(later.flat_map(|(_, entries)| entries));
+            let later = later.flat_map(|(_, entries)| entries);
+            // A receipt or a verdict names no tail, and the copy may have brought another. Both are learned again.
+            let kept = later.filter(|it| it.change.needs_flush() || !it.shares_subject_with(&entries));
+            entries.extend(Vec::from_iter(kept));
         }
         self.chain.push(link);
         self.frames.push((link.number, entries));

@@ -206,6 +206,26 @@ fn a_copy_brings_no_trust_back_to_a_store_that_was_doubted_without_it() {
 }
 
 #[test]
+fn a_receipt_that_came_without_the_copy_keeps_it_not_out_and_settles_no_later_tail() {
+    let ((machine, mut store, mut expected), id) = (trusted_replica(1), ChannelName::of_first_node(1));
+    store.append([expected.apply(traffic::accept(&expected.image, id))]).unwrap();
+    store.flush().unwrap();
+    let before = machine.snapshot();
+    store.append([expected.apply(Change::Settle(id))]).unwrap();
+    let next = traffic::accept(&expected.image, id);
+    flush(&mut store, &mut expected, next);
+    machine.restore(&before);
+    machine.power_loss();
+    machine.set_witness_device_fails(true);
+    let (mut store, mut model) = start(&machine);
+    flush(&mut store, &mut model, Change::Settle(id));
+    flush(&mut store, &mut model, facts(1, 9, 1));
+    expected.apply(facts(1, 9, 1));
+    machine.set_witness_device_fails(false);
+    assert_whole(&machine, &expected);
+}
+
+#[test]
 fn a_copy_is_not_taken_once_its_record_has_changed_without_it() {
     let (machine, _) = witness_ahead(1);
     machine.set_witness_device_fails(true);
