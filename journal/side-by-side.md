@@ -45,7 +45,30 @@ With a sleep of 1 ms in place of each flush, as for a network disk for each file
 ## Wrong guesses
 
 - **A backup that lacks only the last frame can still be exposed at once.** If the power goes just after the answer, it has the bytes of a sound store whose witness landed alone. So it is completed, and is then the real store. The witness in memory still exposes it. So does the durable one after the next frame or mark, or once the store has been idle for 0.4 s and the witness is written again with no copy.
-- **The start always sees the copy.** One that cannot reach the witness logs frames of its own in that place, and the sound store would be exposed once the witness's disk was mounted. Keeping such a store from writing would stop it from ending a blackout as a lost one. So the copy displaces those frames, as if the real disk had returned after a backup ran. Facts stay, since any store answers for them.
+- **The start always sees the copy.** One that cannot reach the witness logs frames of its own in that place, and the sound store would be exposed once the witness's disk was mounted. Keeping such a store from writing would stop it from ending a blackout as a lost one. So the copy is taken late, and replayed before those frames.
 - **The copy can simply be appended at the start.** A full or read-only disk must start too. So it joins the trail in memory, and the first flush writes it.
 
-One case is worse than before. The power goes with the witness ahead, the next start cannot reach it, and that start begins to rejoin or makes a checkpoint. The store is then lost, where one that began to rejoin used to be whole again. It holds all that it answered for, and rejoins from trusted peers as before.
+## The second reading
+
+The order was that no promise gets weaker. Someone who had not built it attacked the two places where it departs from that.
+
+**A backup that lacks only the last frame may be completed. That loses nothing, and cannot be removed.** The result has the real store's chain, which the witness's hash proves, and so every answer. It passes exactly where a backup from one frame later passed before. Its bytes are those of a sound store after a power cut, so exposing it would stop clusters for good.
+
+**A copy that comes after a start without the witness did weaken promises,** in two ways that are mended:
+
+| fault | mended by |
+| --- | --- |
+| The copy displaced all that such a start had logged, but for facts. The store forgot an incarnation that it had told its peers, and that it was doubted. So it could be trusted at once again, with an exclusion that it had ended. No loss was built from that | The copy goes before those frames, and they stay. It is not taken if both change one record in ways whose order matters |
+| A checkpoint at that start's first frame had a sound store exposed, which `attest` cannot lift. One is due whenever the power went during the last | An unwitnessed store makes no checkpoint before it rejoins, unless damage or a full disk calls for one |
+
+We took a lost store for idle, and real disks that were mounted late twice showed otherwise, with three or four stores left needing `attest`. It settles its tails as the writer sends receipts again, and it copies from its peers. A receipt names no tail in the log, so it is dropped, like one that was never flushed. A peer's record merges with any other, so such a store logs it in full, and it stays.
+
+**What remains costs time only.** The power goes with the witness ahead, and the next start cannot reach it. That start begins to rejoin, or drops a tail that the copy changes, or both change the replica's own record. The store is then unwitnessed, where it used to be whole once the witness was back. It holds all that it answered for, and rejoins from trusted peers, or takes `attest` in a blackout. Taking the copy after a rejoin has begun would be wrong, since the store may have told a peer that it has no such tail.
+
+Two judges were at fault too. The storms let a backup pass that lacked the votes of a later run. The store's crash test forgot the disk that an empty one had replaced, and failed when it rightly returned, first at seed 3753.
+
+| tried after the mends | result |
+| --- | --- |
+| 4,500 storms in which power cuts fall inside flushes, and half or all of the starts miss their witness | no failure. A late copy was taken 7 times, and refused 35 |
+| 15,000 seeds of the store's crash test | no failure |
+| Real processes on ext4 images that drop unflushed writes: one disk dies before the other, witnesses are mounted late, disks are full or read-only, kills, and backups that lack a few frames | ATTACK |

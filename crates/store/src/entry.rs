@@ -125,6 +125,10 @@ pub(crate) fn abridge<'a>(
 }
 
 impl Entry {
+    pub fn is_abridged(&self) -> bool {
+        self.left_out.is_some()
+    }
+
     /// Whether one of them is to the same channel, or both are to the replica's own record, or both to neither.
     pub fn shares_subject_with(&self, others: &[Self]) -> bool {
         let subject = |entry: &Self| (entry.change.channel(), matches!(entry.change, Change::Meta(_)));

@@ -75,7 +75,9 @@ impl FrameCopy {
     /// Whether a change that was made without the `copied` ones means the same after them, or can be spared.
     fn may_precede(&self, copied: &[Entry], later: &Entry) -> bool {
         match later.change {
-            Change::Facts { .. } => true,
+            // These add to whatever record they find.
+            Change::Facts { .. } | Change::FirstBids { .. } => true,
+            Change::Merge { .. } if !later.is_abridged() => true,
             // It may have voted since, beside another witness.
             Change::Meta(meta) if meta.admitted != self.admitted || meta.blank => false,
             _ => !later.change.needs_flush() || !later.shares_subject_with(copied),

@@ -116,7 +116,10 @@ impl Store {
             if is_turned_away_by_lag(&write.change) && std::mem::take(&mut is_overdue) {
                 self.upkeep.run(Chore::Checkpoint)?;
             }
-            match abridge(&write.change, || self.backlog.holdings.channel(write.change.channel()?)) {
+            // A late copy could take away the states that were left out.
+            let may_abridge = || !self.witnesses.may_be_ahead() || self.upkeep.is_full();
+            let held = || self.backlog.holdings.channel(write.change.channel()?).filter(|_| may_abridge());
+            match abridge(&write.change, held) {
                 Some(abridged) => self.log.push(&(ABRIDGED_CHANGE, abridged)),
                 None if matches!(write.change, Change::Tokens(_)) => {}
                 None => self.log.push(&(CHANGE, &write.change)),
@@ -252,7 +255,7 @@ impl Store {
             || self.upkeep.stored_history.head_is_outdated()
     }
 
-    /// A store that awaits its witness takes no updates or copies, so only damage or want of room calls for one.
+    /// A store that awaits its witness takes no updates, so only damage or want of room calls for one.
     fn may_begin_checkpoint(&self) -> bool {
         let health = &self.upkeep.health;
         let is_needed = self.backlog.has_every_record || health.log_is_damaged() || health.any_out_of_room();

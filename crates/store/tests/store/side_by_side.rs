@@ -206,7 +206,7 @@ fn a_copy_brings_no_trust_back_to_a_store_that_was_doubted_without_it() {
 }
 
 #[test]
-fn a_receipt_that_came_without_the_copy_keeps_it_not_out_and_settles_no_later_tail() {
+fn no_receipt_or_peers_record_keeps_a_late_copy_out_or_settles_its_tail() {
     let ((machine, mut store, mut expected), id) = (trusted_replica(1), ChannelName::of_first_node(1));
     store.append([expected.apply(traffic::accept(&expected.image, id))]).unwrap();
     store.flush().unwrap();
@@ -218,9 +218,13 @@ fn a_receipt_that_came_without_the_copy_keeps_it_not_out_and_settles_no_later_ta
     machine.power_loss();
     machine.set_witness_device_fails(true);
     let (mut store, mut model) = start(&machine);
-    flush(&mut store, &mut model, Change::Settle(id));
-    flush(&mut store, &mut model, facts(1, 9, 1));
-    expected.apply(facts(1, 9, 1));
+    let copied = Change::Merge { record: model.image.channels[&id].clone(), history: Vec::new() };
+    for change in [copied.clone(), Change::Settle(id), facts(1, 9, 1)] {
+        flush(&mut store, &mut model, change);
+    }
+    for change in [copied, facts(1, 9, 1)] {
+        expected.apply(change);
+    }
     machine.set_witness_device_fails(false);
     assert_whole(&machine, &expected);
 }
