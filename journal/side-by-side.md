@@ -71,4 +71,4 @@ Two judges were at fault too. The storms let a backup pass that lacked the votes
 | --- | --- |
 | 4,500 storms in which power cuts fall inside flushes, and half or all of the starts miss their witness | no failure. A late copy was taken 7 times, and refused 35 |
 | 15,000 seeds of the store's crash test | no failure |
-| Real processes on ext4 images that drop unflushed writes: one disk dies before the other, witnesses are mounted late, disks are full or read-only, kills, and backups that lack a few frames | ATTACK |
+| Real processes on ext4 images that drop unflushed writes: one disk dies before the other, witnesses are mounted late, disks are full or read-only, kills, and backups that lack a few frames | 50 rounds, each ending in service with no step lost and no operator. Over 100 starts took a copy |
