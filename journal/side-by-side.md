@@ -14,7 +14,7 @@ A witness that lands alone, with its copy applied, is the state in which both la
 
 ## What each change gains
 
-Builds took four turns of 2 s each, on 10,000 channels with every answer checked. The machine had 32 cores and ran nothing else, and all ten files shared one disk. A cell has the median turn's p50 and p99 in ms, and the best and worst turn's p99. Commit db298771 has the switches.
+Builds took four turns of 2 s each, on 10,000 channels with every answer checked. The machine had 32 cores and ran nothing else, and all ten files shared one disk. A cell has the median turn's p50 and p99 in ms, and the best and worst turn's p99. Commit 951d3997 has the switches.
 
 | | 3,000 a second | 15,000 a second |
 | --- | --- | --- |
