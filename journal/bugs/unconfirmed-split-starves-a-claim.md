@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: the simulator
-- Test: `where_blocks_tell_nothing_a_split_climbs_as_high_as_the_claims_that_wait_for_it` and the two after it in `crates/claims/tests/chain/splits.rs`
+- Test: `where_blocks_tell_nothing_a_split_climbs_as_high_as_the_claims_that_wait_for_it` and the three after it in `crates/claims/tests/chain/splits.rs`
 
 **How it showed.** In one of 7,000 storms, 2353 at commit 93540b58, as "a buried channel is pruned". A split of the only coin stayed in the mempool at 1.3 sat/vB, and an HTLC's claim waited for it until height 495,938.
 

@@ -166,3 +166,25 @@ fn a_lone_claim_gets_the_coin_of_a_stuck_split_that_was_made_for_it() {
         assert_eq!(won_in_all(&mut world, &ids, 100_000), 1, "at {sat_vb} sat/vB");
     }
 }
+
+/// The closes are overdue at once, and blocks then come slowly enough for every replica to see the split left out.
+#[test]
+fn a_split_that_is_still_climbing_for_several_claims_is_not_stuck() {
+    let stale = NodeSettings { block_stats: false, ..stale_estimates() };
+    for nodes in [no_rates(), stale] {
+        let (mut world, ids) = behind_a_cheap_split(nodes, 200, 6, 2_000_000);
+        let (coin, expiry) = (OutPoint::new(Txid::hash(b"reserve"), 0), world.height() + 22);
+        world.leap(10);
+        while world.chain.confirmed_spender(coin).is_none() {
+            assert!(world.height() < expiry);
+            world.wait(10_000);
+            world.mine(1);
+        }
+        let mut sent = world.sent.iter().flat_map(|sent| &sent.package);
+        assert!(
+            !sent.any(|tx| tx.input.len() > 1 && tx.input.iter().any(|input| input.previous_output == coin))
+        );
+        assert_eq!(pieces_made(&world), 6);
+        assert_eq!(ids.iter().map(|id| won(&mut world, *id, 2_000_000, expiry)).sum::<usize>(), 6);
+    }
+}
