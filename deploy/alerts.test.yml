@@ -372,3 +372,18 @@ tests:
           - {labels: '{alertname="QuorumwatchDiskHung",instance="r2"}', value: 1}
           - {labels: '{alertname="QuorumwatchDiskNearlyFull",instance="r3"}', value: 1}
           - {labels: '{alertname="QuorumwatchWitnessMissing",instance="r4"}', value: 1}
+
+  - name: a Core Lightning node's own troubles fire within two minutes
+    interval: 15s
+    input_series:
+      - {series: 'quorumwatch_node_trouble{node="paris",kind="hung"}', values: _x2 1x8}
+      - {series: 'quorumwatch_node_trouble{node="oslo",kind="declining"}', values: _ 1x5 stale}
+      - {series: 'quorumwatch_cln_has_majority{instance="cut"}', values: 1 0x8}
+      - {series: 'quorumwatch_cln_has_majority{instance="blip"}', values: 1 0 0 1x8}
+    promql_expr_test:
+      - expr: count by (alertname, node, instance) (ALERTS{alertstate="firing",alertname=~"Quorumwatch(NodeHung|NodeDeclining|Cln.*)"})
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="QuorumwatchNodeHung",node="paris"}', value: 1}
+          - {labels: '{alertname="QuorumwatchNodeDeclining",node="oslo"}', value: 1}
+          - {labels: '{alertname="QuorumwatchClnHasNoMajority",instance="cut"}', value: 1}

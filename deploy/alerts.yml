@@ -236,6 +236,30 @@ groups:
           summary: "The writer of {{ $labels.node }} shows a revoked certificate, so it saves nothing."
           action: Give its host the identity.pem that `certificates revoke` wrote.
 
+      - alert: QuorumwatchNodeHung
+        expr: group by (cluster, node) (quorumwatch_node_trouble{kind="hung"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} does not answer its connector, so it forwards nothing."
+          action: Check its database and its Bitcoin node, and restart it. Its guarded channels stay guarded.
+
+      - alert: QuorumwatchNodeDeclining
+        expr: group by (cluster, node) (quorumwatch_node_trouble{kind="declining"})
+        for: 30s
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has failed back forwards or payments that the cluster could not defend."
+          action: Its log has the cause of each. Most often the fee wallet is short, which `quorumwatch status` shows.
+
+      - alert: QuorumwatchClnHasNoMajority
+        expr: quorumwatch_cln_has_majority == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No majority answers the Core Lightning at {{ $labels.instance }}, so its guarded channels wait."
+          action: Run `quorumwatch status` with the node's bundle, on its host.
+
       - alert: QuorumwatchBackupFailing
         expr: group by (cluster, node) (quorumwatch_node_trouble{kind="backup_failing"})
         for: 30s

@@ -17,3 +17,9 @@ scrape_configs:
     static_configs:
       - targets: ["127.0.0.1:9771"]
         labels: {cluster: main}
+
+  # For each Core Lightning, with quorumwatch-metrics=127.0.0.1:9772 in its config. Leave it out if there is none.
+  - job_name: quorumwatch-cln
+    static_configs:
+      - targets: ["127.0.0.1:9772"]
+        labels: {cluster: main}

@@ -109,7 +109,7 @@ grown_encoding!(
 fixed_encoding!(OwnFees { holder, counterparty });
 fixed_encoding!(Fees { own, dearest_sat, dearest_htlcs });
 
-grown_encoding!(ChannelParams { funding, [limits = 2], holder_is_funder, holder, counterparty });
+grown_encoding!(ChannelParams { funding, [limits = 2, close_script = 3], holder_is_funder, holder, counterparty });
 fixed_encoding!(ChannelLimits { feerate_sat_vb, htlcs_each_way, dust_sat });
 fixed_encoding!(Funding { txid, vout, value_sat });
 fixed_encoding!(Party { keys, to_self_delay });

@@ -56,4 +56,6 @@ pub enum Invalid {
     SecretOffPoint,
     #[error("the channel has no counterparty commitment to sign")]
     NothingToSign,
+    #[error("the close script is longer than {} bytes", crate::ChannelParams::MAX_CLOSE_SCRIPT_BYTES)]
+    CloseScriptTooLong,
 }

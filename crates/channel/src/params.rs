@@ -54,6 +54,9 @@ pub struct ChannelParams {
     pub counterparty: Party,
     /// Without them the channel has 483 slots each way, and the fee limit of the cluster's settings.
     pub limits: Option<ChannelLimits>,
+    /// Where a cooperative close may pay the holder besides the sweep address, or empty. It counts only while the
+    /// cluster file's `close_script_nodes` names the channel's node.
+    pub close_script: Vec<u8>,
 }
 
 impl Basepoints {
@@ -63,6 +66,13 @@ impl Basepoints {
 }
 
 impl ChannelParams {
+    /// The longest that BOLT 2 allows in `shutdown`, other than an `OP_RETURN`.
+    pub const MAX_CLOSE_SCRIPT_BYTES: usize = 42;
+
+    pub fn closes_to(&self, script: &[u8]) -> bool {
+        !script.is_empty() && self.close_script == script
+    }
+
     pub fn party(&self, side: Side) -> &Party {
         match side {
             Side::Holder => &self.holder,

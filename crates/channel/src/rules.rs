@@ -98,6 +98,9 @@ impl ChannelState {
 }
 
 pub fn check_params(params: &ChannelParams) -> Result<(), Invalid> {
+    if params.close_script.len() > ChannelParams::MAX_CLOSE_SCRIPT_BYTES {
+        return Err(Invalid::CloseScriptTooLong);
+    }
     if params.funding.value_sat > Amount::MAX_MONEY.to_sat() {
         return Err(Invalid::FundingTooLarge);
     }

@@ -78,6 +78,7 @@ fn params(local: &SideSecrets, remote: &SideSecrets, funding: Funding) -> Channe
         holder: party(holder),
         counterparty: party(counterparty),
         limits: None,
+        close_script: Vec::new(),
     }
 }
 

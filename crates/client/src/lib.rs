@@ -51,9 +51,9 @@ pub use operator::{Frozen, Operator};
 pub use pending::Pending;
 pub use policy::{Limits, OverLimit, Undefended};
 pub use quorum::{
-    BASE_VALUE_QUOTA, Birth, Channel, Cover, Decision, Doubt, Fact, FailedHtlc, Lives, MAJORITY,
-    MAX_VALUE_BYTES, MAX_VALUES, NodeReport, OnChain, Refusal, SignError, Status, Trust, UnclaimedHtlc,
-    VALUE_RESERVE_BYTES, ValueId, Verdict,
+    BASE_VALUE_QUOTA, Birth, Channel, Cover, Decision, Doubt, Fact, FailedHtlc, Label, Lives, MAJORITY,
+    MAX_VALUE_BYTES, MAX_VALUES, NodeReport, OnChain, Refusal, ShortChannelId, SignError, Status, Trust,
+    UnclaimedHtlc, VALUE_RESERVE_BYTES, ValueId, Verdict,
 };
 pub use tenure::Tenure;
 pub use wire::ClientConfig;

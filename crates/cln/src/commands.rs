@@ -13,9 +13,10 @@ use client::{ClientConfig, Operator};
 
 use crate::{
     folder,
+    release::{self, profile::Profile},
     rules::settings,
     signer::{notes::NoteFile, rpc::Rpc, standby::Standby},
-    stock::Daemon,
+    stock::{self, Daemon},
 };
 
 /// Guards the new channels of an unmodified Core Lightning with a quorumwatch cluster
@@ -29,12 +30,13 @@ enum Command {
         /// The node's bundle
         #[arg(long)]
         dir: PathBuf,
-        /// Core Lightning's program, if it is not the one on the PATH
-        #[arg(long)]
-        lightningd: Option<PathBuf>,
+        #[command(flatten)]
+        release: Release,
         #[command(flatten)]
         role: Role,
     },
+    /// Says whether the connector can run with a release of Core Lightning. It touches no node
+    Check(Release),
     /// Lets this node's next start replace the cluster's last writer, as after a move to another host
     Takeover(Node),
     /// Has this stopped node's next start close every guarded channel, if its database is old
@@ -69,6 +71,16 @@ struct Node {
     network_dir: PathBuf,
 }
 
+#[derive(Args)]
+struct Release {
+    /// Core Lightning's program, if it is not the one on the PATH
+    #[arg(long)]
+    lightningd: Option<PathBuf>,
+    /// A recording of that release's channeld, if it fails those that the connector has
+    #[arg(long)]
+    profile: Option<PathBuf>,
+}
+
 impl Node {
     fn folder(&self) -> Result<PathBuf> {
         ensure!(
@@ -82,18 +94,26 @@ impl Node {
 
 pub fn run() -> Result<()> {
     match Command::parse() {
-        Command::Setup { node, dir, lightningd, role } => setup(&node.folder()?, &dir, lightningd, role),
+        Command::Setup { node, dir, release, role } => setup(&node.folder()?, &dir, release, role),
         Command::Leave { node, rpc_file } => leave(node.folder()?.with_file_name("").join(rpc_file)),
+        Command::Check(release) => check(release),
         Command::Takeover(node) => take_over(&node.folder()?),
         Command::Recover(node) => recover(&node.folder()?),
     }
 }
 
-fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>, role: Role) -> Result<()> {
+fn setup(folder: &Path, bundle: &Path, release: Release, role: Role) -> Result<()> {
     let config = ClientConfig::load(bundle).context("cannot read the bundle that --dir names")?;
-    let stock = find_stock(lightningd)?;
-    Daemon::Hsmd.tested_version(&stock)?;
+    let stock = find_stock(release.lightningd)?;
+    let profile = match &release.profile {
+        Some(path) => Some(Profile::load(path)?),
+        None => release::own_profile(folder)?,
+    };
+    release::check(&stock, profile)?;
     wire::create_private_folder(folder)?;
+    if let Some(path) = &release.profile {
+        wire::write_private(&folder.join(folder::PROFILE), &wire::read_text(path)?)?;
+    }
 
     let link = |name: &str, target: &Path| {
         let (path, new) = (folder.join(name), folder.join("new"));
@@ -118,7 +138,17 @@ fn setup(folder: &Path, bundle: &Path, lightningd: Option<PathBuf>, role: Role) 
     Ok(fs::File::open(folder)?.sync_all()?)
 }
 
-/// Where `lightningd` itself looks for its daemons.
+fn check(Release { lightningd, profile }: Release) -> Result<()> {
+    let profile = profile.as_deref().map(Profile::load).transpose()?;
+    let release::Passed { version, profile } = release::check(&find_stock(lightningd)?, profile)?;
+    println!(
+        "Core Lightning {version} passes: its channeld matches all {} messages that were recorded from {}.",
+        profile.messages.len(),
+        profile.release
+    );
+    Ok(())
+}
+
 fn find_stock(lightningd: Option<PathBuf>) -> Result<PathBuf> {
     let on_path = || {
         let folders = std::env::var_os("PATH")?;
@@ -127,11 +157,7 @@ fn find_stock(lightningd: Option<PathBuf>) -> Result<PathBuf> {
     let program =
         lightningd.or_else(on_path).context("lightningd is not on the PATH: name it with --lightningd")?;
     let program = program.canonicalize().with_context(|| format!("cannot find {program:?}"))?;
-    let places = [".", "../libexec/c-lightning"].map(|place| program.with_file_name(place));
-    let stock = places.into_iter().find(|place| place.join(Daemon::Hsmd.program()).is_file());
-    Ok(stock
-        .with_context(|| format!("cannot find the daemons that belong to {program:?}"))?
-        .canonicalize()?)
+    stock::folder_of(&program).with_context(|| format!("cannot find the daemons that belong to {program:?}"))
 }
 
 fn take_over(folder: &Path) -> Result<()> {

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 pub const NAME: &str = "quorumwatch";
 /// A link to the node's bundle.
 pub const BUNDLE: &str = "bundle";
-/// A link to the folder of Core Lightning's own daemons.
+/// A link to the folder of Core Lightning's own daemons, as `setup` found it.
 pub const STOCK: &str = "stock";
+/// A recording of a release that the connector has none for.
+pub const PROFILE: &str = "profile";
 /// A link to this program, as there is under the name of each daemon that it stands before.
 pub const PLUGIN: &str = "quorumwatch-plugin";
 /// Earlier releases kept the whole journal in it.

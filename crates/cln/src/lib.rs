@@ -3,7 +3,7 @@
 //! One program plays every part, and knows which by how it is started:
 //!
 //! - the [`signer`] stands before the stock `hsmd`, and is the cluster's writer;
-//! - a [`tap`] hands the sockets of a `channeld` or an `onchaind` to the signer, and becomes the stock daemon;
+//! - a [`tap`] hands the sockets of a channel's daemon to the signer, and becomes the stock daemon;
 //! - the [`plugin`] passes `lightningd`'s hooks on to the signer.
 //!
 //! [`protocol`] reads and writes the messages, and [`rules`] decides. Neither does any I/O.
@@ -12,6 +12,7 @@ pub mod commands;
 pub mod folder;
 pub mod plugin;
 pub mod protocol;
+pub mod release;
 pub mod rules;
 pub mod secret;
 pub mod signer;

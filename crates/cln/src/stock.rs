@@ -2,16 +2,13 @@
 
 use std::{
     os::fd::{FromRawFd, OwnedFd, RawFd},
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
 };
 
 use anyhow::{Context, Result, ensure};
 
 use crate::folder;
-
-/// The messages between the daemons are internal, and have changed in a point release.
-pub const TESTED_VERSIONS: [&str; 1] = ["v26.12.1"];
 
 #[derive(Clone, Copy)]
 pub enum Daemon {
@@ -38,30 +35,41 @@ impl Daemon {
     }
 
     /// The stock daemon, with this process's arguments.
-    pub fn command(self) -> Command {
-        let here = std::env::current_dir().unwrap_or_default();
-        let mut command = Command::new(here.join(folder::path(folder::STOCK)).join(self.program()));
+    pub fn command(self) -> Result<Command> {
+        let mut command = Command::new(folder()?.join(self.program()));
         command.args(std::env::args_os().skip(1));
-        command
+        Ok(command)
     }
 
-    pub fn tested_version(self, stock: &Path) -> Result<String> {
+    pub fn version(self, stock: &Path) -> Result<String> {
         let program = stock.join(self.program());
         let said = Command::new(&program).arg("--version").output();
         let said = said.with_context(|| format!("cannot run {program:?}"))?.stdout;
-        let version = String::from_utf8_lossy(&said).trim().to_owned();
-        ensure!(
-            TESTED_VERSIONS.contains(&version.as_str()),
-            "Core Lightning {version} is untested: this connector runs only with {}",
-            TESTED_VERSIONS.join(", ")
-        );
-        Ok(version)
+        Ok(String::from_utf8_lossy(&said).trim().to_owned())
     }
 
-    /// `lightningd` stops at any answer but its own version, and quotes it.
+    /// `lightningd` stops at any answer but its own version.
     pub fn print_version(self) -> Result<()> {
-        println!("{}", self.tested_version(&folder::path(folder::STOCK))?);
+        println!("{}", self.version(&folder()?)?);
         Ok(())
+    }
+}
+
+/// Where that `lightningd` looks for its daemons.
+pub fn folder_of(lightningd: &Path) -> Option<PathBuf> {
+    let places = [".", "../libexec/c-lightning"].map(|place| lightningd.with_file_name(place));
+    places.into_iter().find(|place| place.join(Daemon::Hsmd.program()).is_file())?.canonicalize().ok()
+}
+
+/// That of the `lightningd` which has started this process, so that an upgrade may go into another folder. Under a
+/// wrapper it is the one that `setup` found.
+pub fn folder() -> Result<PathBuf> {
+    let parent = std::fs::read_link(format!("/proc/{}/exe", std::os::unix::process::parent_id()));
+    match parent.ok().and_then(|program| folder_of(&program)) {
+        Some(found) => Ok(found),
+        None => folder::path(folder::STOCK)
+            .canonicalize()
+            .context("cannot find Core Lightning's own daemons: run `quorumwatch-cln setup` again"),
     }
 }
 

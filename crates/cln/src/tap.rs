@@ -26,9 +26,9 @@ pub fn onchaind() -> Result<()> {
     run(Daemon::Onchaind, hsm::TAP_ONCHAIND, inherited(3)?, &mut [inherited(0)?])
 }
 
-/// Taps the socket to the peer.
+/// Taps the sockets to `lightningd` and to the peer.
 pub fn openingd() -> Result<()> {
-    run(Daemon::Openingd, hsm::TAP_OPENINGD, inherited(4)?, &mut [inherited(3)?])
+    run(Daemon::Openingd, hsm::TAP_OPENINGD, inherited(4)?, &mut [inherited(0)?, inherited(3)?])
 }
 
 fn run(daemon: Daemon, greeting: u16, signer: OwnedFd, tapped: &mut [OwnedFd]) -> Result<()> {
@@ -40,5 +40,5 @@ fn run(daemon: Daemon, greeting: u16, signer: OwnedFd, tapped: &mut [OwnedFd]) -
         socket::send_descriptor(&signer, signers.as_fd())?;
         rustix::io::dup2(daemons, outer)?;
     }
-    Err(daemon.command().exec()).with_context(|| format!("cannot run the stock {}", daemon.name()))
+    Err(daemon.command()?.exec()).with_context(|| format!("cannot run the stock {}", daemon.name()))
 }

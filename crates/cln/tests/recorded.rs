@@ -19,6 +19,7 @@ use quorumwatch_cln::{
         daemon::{Init, Order},
         hsm::{self, Request},
     },
+    release::profile::Profile,
     rules::{
         entry::Entry,
         guarded::{Guarded, Next},
@@ -67,7 +68,12 @@ fn script(keys: Basepoints, requests: Vec<Vec<u8>>, replies: Vec<Vec<u8>>) -> (E
                 let sweep =
                     Address::from_script(bitcoin::Script::from_bytes(&setup.close_to), Network::Regtest)
                         .unwrap();
-                let terms = Terms { sweep, cluster: Limits::default(), channel: ChannelLimits::USUAL };
+                let terms = Terms {
+                    sweep,
+                    may_close_elsewhere: false,
+                    cluster: Limits::default(),
+                    channel: ChannelLimits::USUAL,
+                };
                 let params = Arc::new(terms.params(keys, setup).unwrap());
                 entry = Some(Entry::new(ChannelId(1), Some(1), params, setup.close_to.clone()));
                 continue;
@@ -235,9 +241,9 @@ fn every_reply_is_the_recorded_one_wherever_the_node_crashes() {
 
 #[test]
 fn a_refund_can_be_taken_out_of_a_channelds_first_message() {
-    let (mut refunds, mut preimages) = (0, 0);
+    let (mut refunds, mut preimages, layout) = (0, 0, Profile::shipped().next().unwrap().layout);
     for message in recorded("init").concat() {
-        let mut init = Init::parse(&message).unwrap();
+        let mut init = Init::parse(&message, layout).unwrap();
         assert_eq!(init.encode(), message);
         for htlc in &mut init.htlcs {
             if let Some(order) = htlc.take_refund() {
@@ -248,7 +254,7 @@ fn a_refund_can_be_taken_out_of_a_channelds_first_message() {
                 usize::from(htlc.preimage.is_some_and(|preimage| preimage.hash() == htlc.htlc.payment_hash));
         }
         let rest = init.encode();
-        let mut again = Init::parse(&rest).unwrap();
+        let mut again = Init::parse(&rest, layout).unwrap();
         assert_eq!((again.htlcs.len(), again.short_id), (init.htlcs.len(), init.short_id));
         assert!(again.htlcs.iter_mut().all(|htlc| htlc.take_refund().is_none()));
     }

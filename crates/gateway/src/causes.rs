@@ -55,6 +55,7 @@ fn of_invalid(invalid: &Invalid) -> Cause {
         Invalid::SecretOffChain => Cause::SecretOffChain,
         Invalid::SecretOffPoint => Cause::SecretOffPoint,
         Invalid::NothingToSign => Cause::NothingToSign,
+        Invalid::CloseScriptTooLong => Cause::BadRequest,
     }
 }
 

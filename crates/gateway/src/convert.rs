@@ -51,7 +51,7 @@ macro_rules! same {
         }
     )*};
 }
-same!(bool, u32, u64);
+same!(bool, u8, u32, u64);
 
 impl Proto<u32> for u16 {
     fn from_proto(value: u32) -> Result<Self, BadField> {
@@ -179,7 +179,7 @@ macro_rules! message {
 message! {
     Basepoints = Basepoints { funding, revocation, payment, delayed_payment, htlc }
     ChannelLimits = ChannelLimits { feerate_sat_vb, htlcs_each_way, dust_sat }
-    ChannelParams = ChannelParams { funding, holder_is_funder, holder, counterparty, limits }
+    ChannelParams = ChannelParams { funding, holder_is_funder, holder, counterparty, limits, close_script }
     Commitment = Commitment { number, to_holder_sat, to_counterparty_sat, fee_sat, htlcs; own_fee_sat: None }
     CommitmentSignatures = Signatures { commitment, htlcs }
     CounterpartyCommitment = CounterpartyCommitment { commitment, point }

@@ -98,6 +98,7 @@ pub(crate) fn params(ldk: &ChannelTransactionParameters) -> Option<ChannelParams
             to_self_delay: ldk.holder_selected_contest_delay,
         },
         limits: None,
+        close_script: Vec::new(),
     })
 }
 

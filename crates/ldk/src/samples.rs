@@ -21,6 +21,7 @@ pub fn params() -> Arc<ChannelParams> {
         holder: party,
         counterparty: party,
         limits: None,
+        close_script: Vec::new(),
     })
 }
 

@@ -267,7 +267,8 @@ impl Change {
                     let ended = record.ended_offers().after_in(record.saved.as_deref(), &tail.update.step);
                     (record.saved, record.veto) = (Some(tail.state.clone()), None);
                     record.drop_spent_facts();
-                    record.facts.extend(ended.0.into_iter().map(Fact::EndedOffer));
+                    let place = record.facts.partition_point(|fact| *fact < Fact::EndedOffer(0));
+                    record.facts.splice(place..place, ended.0.into_iter().map(Fact::EndedOffer));
                     record.shares.drop_reached(Some(&tail.state));
                     record.set_expiry_delta(record.expiry_deltas.current);
                 }

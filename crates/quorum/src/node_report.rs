@@ -21,6 +21,10 @@ pub enum Trouble {
     BackupFailing,
     /// Only a replica notes this one: it has refused a revoked certificate of the node.
     Revoked,
+    /// Its connector runs, and the node behind it answers nothing.
+    Hung,
+    /// Its connector has just failed back a forward or a payment.
+    Declining,
 }
 
 impl Trouble {
@@ -32,6 +36,8 @@ impl Trouble {
             Self::LockedOut => "locked_out",
             Self::BackupFailing => "backup_failing",
             Self::Revoked => "revoked",
+            Self::Hung => "hung",
+            Self::Declining => "declining",
         }
     }
 

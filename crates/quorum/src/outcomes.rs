@@ -100,8 +100,10 @@ impl Channel {
     }
 
     fn kept_ending(&self) -> Option<(u64, Point)> {
-        let Fact::Ending { holder_count, payment } = *self.facts.last()? else { return None };
-        Some((holder_count, payment))
+        self.facts.iter().rev().find_map(|fact| match *fact {
+            Fact::Ending { holder_count, payment } => Some((holder_count, payment)),
+            _ => None,
+        })
     }
 
     /// What the tombstone of two records keeps. Either may lack a failure that outranks its preimage.

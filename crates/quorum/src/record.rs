@@ -83,6 +83,12 @@ pub enum Fact {
     EndedOffer(u16),
     /// The channel was frozen when this store's wait for a proof was over, so no later wait holds our commitment.
     OutlastedWait,
+    /// A [`Label`](crate::Label), whose fields pack tighter here. It goes when the channel is pruned.
+    Label {
+        revision: u32,
+        short_id: Option<crate::ShortChannelId>,
+        peer: Point,
+    },
 }
 
 /// Of two, the later one here wins.
@@ -135,7 +141,7 @@ impl From<Option<Arc<ChannelState>>> for Chosen {
 impl Fact {
     /// No client may send it.
     pub fn is_replicas_own(&self) -> bool {
-        *self >= Self::KeepUntil(0) && !matches!(self, Self::Doubt(_))
+        *self >= Self::KeepUntil(0) && !matches!(self, Self::Doubt(_) | Self::Label { .. })
     }
 
     pub fn fee(&self) -> Option<FeeMark> {
@@ -404,6 +410,7 @@ impl Channel {
             // The highest mark of a kind covers them all.
             (Fact::Fee(_), Fact::Fee(_))
             | (Fact::KeepUntil(_), Fact::KeepUntil(_))
+            | (Fact::Label { .. }, Fact::Label { .. })
             | (Fact::Doubt(_), Fact::Doubt(_)) => {
                 *kept = *later;
                 true

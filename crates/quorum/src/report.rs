@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use channel::{ChannelId, ChannelName, Funding, NodeId, PaymentHash, Preimage};
 use serde::{Deserialize, Serialize};
 
-use crate::{Birth, Channel, CloseStatus, ConfirmedClose, Origin, Story};
+use crate::{Birth, Channel, CloseStatus, ConfirmedClose, Label, Origin, Story};
 
 /// Something that a node should know. It may be told more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -362,6 +362,8 @@ impl RecoveryStatus {
 pub struct SettingsReport {
     /// The one that three replicas name, if it knows of any.
     pub sweep_address: Option<String>,
+    /// The ids of the nodes that three replicas list.
+    pub close_script_nodes: Vec<String>,
     /// For each setting that differs, a sentence that names the replicas. They are among the alarms too.
     pub differences: Vec<String>,
     /// Each replica's, as this one's file had them at its start.
@@ -374,6 +376,12 @@ impl Status {
         let named =
             || statuses.iter().flatten().filter_map(|status| status.settings.sweep_address.as_deref());
         named().find(|one| named().filter(|other| other == one).count() >= crate::MAJORITY)
+    }
+
+    /// Whether three of these replicas would sign a close of that node's to a channel's own close script.
+    pub fn allow_close_scripts(statuses: &[Option<Self>], node: NodeId) -> bool {
+        let allows = |status: &&Self| status.settings.close_script_nodes.contains(&node.to_string());
+        statuses.iter().flatten().filter(allows).count() >= crate::MAJORITY
     }
 }
 
@@ -521,6 +529,7 @@ pub struct ChannelBrief<C = ChannelName> {
     /// That update is not known to be saved.
     pub is_undecided: bool,
     pub close: CloseStatus<ConfirmedClose>,
+    pub label: Option<Label>,
 }
 
 impl ChannelBrief {
@@ -538,6 +547,7 @@ impl ChannelBrief {
             seq,
             is_undecided,
             close,
+            label,
         } = self;
         let id = id.id_at(node)?;
         Some(ChannelBrief {
@@ -552,6 +562,7 @@ impl ChannelBrief {
             seq,
             is_undecided,
             close,
+            label,
         })
     }
 
@@ -571,6 +582,7 @@ impl ChannelBrief {
             is_undecided: record.frozen().is_none()
                 && state.is_some_and(|state| state.seq >= record.saved_count()),
             close: CloseStatus::Unknown.unless_pruned(record).in_brief(),
+            label: record.label(),
         }
     }
 }

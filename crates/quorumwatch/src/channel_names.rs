@@ -5,6 +5,7 @@ use std::{fmt, path::Path, str::FromStr};
 use anyhow::{anyhow, ensure};
 use bitcoin::OutPoint;
 use channel::{ChannelId, NodeId};
+use quorum::ShortChannelId;
 
 /// An id with fewer digits is refused, since it may have been cut short or read as a number by a spreadsheet.
 const ID_DIGITS: usize = 16;
@@ -18,6 +19,7 @@ pub enum ChannelRef {
     Id(ChannelId),
     /// What Lightning nodes call the channel point.
     Funding(OutPoint),
+    Short(ShortChannelId),
 }
 
 impl FromStr for ChannelRef {
@@ -27,9 +29,9 @@ impl FromStr for ChannelRef {
         let text = text.strip_prefix(ID_PREFIX).unwrap_or(text);
         let is_id = text.len() == ID_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit());
         let name = if is_id { text.parse().map(Self::Id).ok() } else { text.parse().map(Self::Funding).ok() };
-        name.ok_or_else(|| {
+        name.or_else(|| text.parse().map(Self::Short).ok()).ok_or_else(|| {
             let quoted: String = text.chars().take(QUOTED_CHARS).collect();
-            format!("{quoted:?} is neither a channel id ({ID_DIGITS} hex digits) nor a funding txid:vout")
+            format!("{quoted:?} is neither a channel id ({ID_DIGITS} hex digits) nor a funding txid:vout, nor a short id such as 800000x12x1")
         })
     }
 }
@@ -56,6 +58,7 @@ impl fmt::Display for ChannelRef {
         match self {
             Self::Id(id) => id.fmt(f),
             Self::Funding(outpoint) => outpoint.fmt(f),
+            Self::Short(id) => id.fmt(f),
         }
     }
 }

@@ -161,7 +161,8 @@ impl Directory {
         let mut named = HashMap::<_, Vec<_>>::new();
         for brief in channels {
             let funding = brief.funding.as_ref().map(|funding| ChannelRef::Funding(outpoint(funding)));
-            for name in funding.into_iter().chain([ChannelRef::Id(brief.id)]) {
+            let short = brief.label.and_then(|label| label.short_id).map(ChannelRef::Short);
+            for name in funding.into_iter().chain(short).chain([ChannelRef::Id(brief.id)]) {
                 named.entry(name).or_default().push(brief.id);
             }
         }

@@ -1,8 +1,9 @@
 //! Comparing this replica's settings with those that its peers name in each handshake.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Address, Network, ScriptBuf};
+use channel::NodeId;
 use quorum::{MAJORITY, REPLICAS, SettingsReport};
 use signer::{Seed, Signer};
 use wire::{ReplicaConfig, Settings};
@@ -41,15 +42,28 @@ impl Agreement {
             Some(text.parse::<Address<_>>().ok()?.require_network(self.network).ok()?.script_pubkey())
         });
         match agreed {
-            Some(script) => Signer::new(&self.seed, self.me, script),
+            Some(script) => {
+                Signer::new(&self.seed, self.me, script).with_close_script_nodes(self.close_script_nodes())
+            }
             None => Signer::new(&self.seed, self.me, self.own_sweep.clone()).without_agreed_sweep(),
         }
+    }
+
+    /// Each node is voted on by itself, so that a change for one never suspends the others.
+    fn close_script_nodes(&self) -> BTreeSet<NodeId> {
+        let mut votes = BTreeMap::<_, usize>::new();
+        for settings in self.named.iter().flatten() {
+            let nodes = BTreeSet::from_iter(settings.close_script_nodes().map(NodeId::named));
+            nodes.into_iter().for_each(|node| *votes.entry(node).or_default() += 1);
+        }
+        votes.into_iter().filter(|(_, count)| *count >= MAJORITY).map(|(node, _)| node).collect()
     }
 
     pub fn report(&self) -> SettingsReport {
         let keys = self.named[usize::from(self.me)].iter().flat_map(|own| own.0.keys());
         SettingsReport {
             sweep_address: self.agreed(Settings::SWEEP_ADDRESS).map(str::to_owned),
+            close_script_nodes: self.close_script_nodes().iter().map(NodeId::to_string).collect(),
             differences: keys.filter_map(|key| self.difference(key)).collect(),
             zones: self.zones.clone(),
         }
@@ -89,5 +103,27 @@ impl Agreement {
             (None, _) => "No three agree".to_owned(),
         };
         Some(format!("{key} differs: {}. {outcome}. Mend cluster.toml there, and restart.", named.join(", ")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_may_name_close_scripts_once_three_replicas_list_it() {
+        let (seed, own_sweep, zones, named) =
+            (Seed([7; 32]), ScriptBuf::new(), Vec::new(), Default::default());
+        let mut agreement = Agreement { me: 0, seed, network: Network::Regtest, own_sweep, zones, named };
+        let mut hear = |peer, list: &str| {
+            agreement
+                .hear(peer, Settings([(Settings::CLOSE_SCRIPT_NODES.to_owned(), list.to_owned())].into()));
+            Vec::from_iter(agreement.close_script_nodes())
+        };
+        assert_eq!(hear(0, "[node, paris]"), []);
+        assert_eq!(hear(1, "[node, paris, paris]"), []);
+        assert_eq!(hear(2, "[]"), []);
+        assert_eq!(hear(3, "[node]"), [NodeId::FIRST]);
+        assert_eq!(hear(1, "[paris]"), []);
     }
 }

@@ -28,7 +28,9 @@ pub enum SignError {
     NoHolderCommitment,
     #[error("the channel still has HTLCs")]
     PendingHtlcs,
-    #[error("the close does not pay the holder at the cluster's sweep address")]
+    #[error(
+        "the close pays neither the sweep address, nor the close script of a channel whose node is in close_script_nodes"
+    )]
     WrongDestination,
     #[error("the close spends more than the funding")]
     Overspends,
@@ -58,7 +60,7 @@ impl Signer {
         Ok(built.tx)
     }
 
-    /// Signs a cooperative close that pays the sweep address the holder's balance, less a bounded fee.
+    /// Signs a cooperative close that pays the holder its balance, less a bounded fee.
     pub fn sign_closing(
         &self,
         state: &ChannelState,
@@ -82,7 +84,7 @@ impl Signer {
         if !ours.htlcs.is_empty() || !theirs.htlcs.is_empty() {
             return Err(SignError::PendingHtlcs);
         }
-        if closing.to_holder_sat > 0 && closing.holder_script != self.sweep_script.as_bytes() {
+        if closing.to_holder_sat > 0 && !self.may_close_to(state, &closing.holder_script) {
             return Err(SignError::WrongDestination);
         }
         let fee_sat = (state.params.funding.value_sat.checked_sub(closing.to_holder_sat))
@@ -96,6 +98,12 @@ impl Signer {
         } else {
             Ok(())
         }
+    }
+
+    /// The setting is judged here and not at the opening, since an update's validity must not depend on one.
+    fn may_close_to(&self, state: &ChannelState, script: &[u8]) -> bool {
+        script == self.sweep_script.as_bytes()
+            || (state.params.closes_to(script) && self.close_script_nodes.contains(&state.id.node))
     }
 }
 

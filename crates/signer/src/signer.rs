@@ -1,6 +1,9 @@
 //! The keys that derive from the seed.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
 
 use bitcoin::{Script, ScriptBuf};
 use channel::{ChannelName, Cores, NodeId, Point, Revocation, Side, SideSecrets};
@@ -23,6 +26,7 @@ pub struct Signer {
     pub(crate) replica: u8,
     pub(crate) sweep_script: ScriptBuf,
     is_sweep_agreed: bool,
+    pub(crate) close_script_nodes: BTreeSet<NodeId>,
     /// Those of a cluster that drew no birth.
     root_keys: BirthKeys,
     birth_keys: Arc<OnceLock<BirthKeys>>,
@@ -49,6 +53,7 @@ impl Signer {
             replica,
             sweep_script,
             is_sweep_agreed: true,
+            close_script_nodes: BTreeSet::new(),
             // Changing the label of the channel keys or the payment keys loses the funds of every open channel.
             root_keys: BirthKeys {
                 birth: None,
@@ -107,6 +112,11 @@ impl Signer {
     /// For a replica that knows of no sweep address that three name. Nothing that it signs pays its own.
     pub fn without_agreed_sweep(self) -> Self {
         Self { is_sweep_agreed: false, ..self }
+    }
+
+    /// The nodes whose cooperative closes may pay the script that each channel was opened with.
+    pub fn with_close_script_nodes(self, close_script_nodes: BTreeSet<NodeId>) -> Self {
+        Self { close_script_nodes, ..self }
     }
 
     pub fn is_sweep_agreed(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The cluster file: where the replicas and the chain are. It holds no secret.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     net::SocketAddr,
     num::{NonZeroU8, NonZeroU32},
@@ -10,6 +11,7 @@ use std::{
 };
 
 use bitcoin::{Address, Network, ScriptBuf, address::NetworkUnchecked};
+use channel::NodeId;
 use policy::{Limits, MassClose};
 pub use quorum::REPLICAS;
 use quorum::{MAJORITY, MARK_EVERY};
@@ -17,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use crate::{
-    BucketUrl, Marks,
+    BucketUrl, Marks, NodeName,
     files::{ConfigError, InFile, read_text, write_private},
 };
 
@@ -30,6 +32,8 @@ pub struct ClusterFile {
     pub network: Network,
     /// Where the holder's money goes when a channel closes.
     pub sweep_address: Address,
+    /// The names of the nodes whose cooperative closes may pay a channel's own close script.
+    pub close_script_nodes: BTreeSet<String>,
     /// How long a replica may be absent before the others do without it, if that is not the default.
     pub exclude_after: Option<Duration>,
     /// As written. [`marks_in`](Self::marks_in) says what is in force.
@@ -146,6 +150,8 @@ struct Written {
     version: Spanned<u32>,
     network: Network,
     sweep_address: Spanned<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    close_script_nodes: Vec<Spanned<String>>,
     exclude_after_s: Option<Spanned<f64>>,
     marks: Option<Marks>,
     mark_every_s: Option<Spanned<f64>>,
@@ -165,6 +171,7 @@ impl ClusterFile {
         Self {
             network: Network::Regtest,
             sweep_address,
+            close_script_nodes: BTreeSet::new(),
             exclude_after: None,
             marks: None,
             mark_every: MARK_EVERY,
@@ -192,6 +199,11 @@ impl ClusterFile {
             version: Spanned::new(0..0, VERSION),
             network: self.network,
             sweep_address: Spanned::new(0..0, self.sweep_address.to_string()),
+            close_script_nodes: self
+                .close_script_nodes
+                .iter()
+                .map(|name| Spanned::new(0..0, name.clone()))
+                .collect(),
             exclude_after_s: self.exclude_after.map(|delay| Spanned::new(0..0, delay.as_secs_f64())),
             marks: self.marks.clone(),
             mark_every_s: (self.mark_every != MARK_EVERY)
@@ -228,6 +240,14 @@ impl FromStr for ClusterFile {
         }
         let sweep_address = parse_sweep_address(written.sweep_address.get_ref(), written.network)
             .map_err(|cause| at(written.sweep_address.span().start, &cause))?;
+
+        let node = |name: &Spanned<String>| match name.get_ref().parse::<NodeName>() {
+            Err(cause) if name.get_ref() != NodeId::FIRST_NAME => {
+                Err(at(name.span().start, &format!("close_script_nodes takes the names of nodes: {cause}")))
+            }
+            _ => Ok(name.get_ref().clone()),
+        };
+        let close_script_nodes = written.close_script_nodes.iter().map(node).collect::<Result<_, _>>()?;
 
         let delay = |seconds: Spanned<f64>| {
             Duration::try_from_secs_f64(*seconds.get_ref())
@@ -271,6 +291,7 @@ impl FromStr for ClusterFile {
         Ok(Self {
             network: written.network,
             sweep_address,
+            close_script_nodes,
             exclude_after,
             marks: written.marks,
             mark_every,

@@ -20,10 +20,12 @@ pub(super) fn merge(call: &Call, limit: u32) -> Vec<ChannelBrief> {
         let known = merged.entry(brief.id).or_insert(brief.clone());
         let sealed = known.sealed || brief.sealed;
         let close = known.close.newer(brief.close);
+        let label = known.label.max(brief.label);
         if progress(brief) > progress(known) {
             *known = brief.clone();
         }
         known.close = close;
+        known.label = label.filter(|_| !known.pruned);
         known.sealed = sealed && !known.pruned;
     }
     merged.into_values().take(limit as usize).collect()

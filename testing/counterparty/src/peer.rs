@@ -40,6 +40,7 @@ impl Peer {
             holder: party(holder),
             counterparty: party(identity.secrets().basepoints()),
             limits: None,
+            close_script: Vec::new(),
         });
         let peer = Self { newest: State { identity, params, ledger: Ledger::new() }, changes: Vec::new() };
         let txid = peer.funding_tx().compute_txid();
@@ -66,6 +67,11 @@ impl Peer {
     /// Names another payment basepoint, which a peer need not have the key of. Do this before taking any state.
     pub fn paid_to(mut self, payment: channel::Point) -> Self {
         Arc::make_mut(&mut self.newest.params).counterparty.keys.payment = payment;
+        self
+    }
+
+    pub fn closing_to(mut self, script: &bitcoin::Script) -> Self {
+        Arc::make_mut(&mut self.newest.params).close_script = script.to_bytes();
         self
     }
 

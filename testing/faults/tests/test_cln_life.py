@@ -5,7 +5,14 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from faults.rig.cln.network import FUNDING_SAT, BareCluster, Network, needs_lightningd
+from faults.rig.cln.network import (
+    CLOSE_TO,
+    FUNDING_SAT,
+    BareCluster,
+    Network,
+    allowing_close_scripts,
+    needs_lightningd,
+)
 from faults.rig.cln.node import CommandError, Node
 from faults.rig.cluster import NODE, PROGRAM
 from faults.rig.transaction import named
@@ -200,7 +207,7 @@ def test_a_channel_on_other_terms_is_declined(cleanup: ExitStack) -> None:
     payer, router, _ = cln.path
     elsewhere = router.rpc("newaddr", "bech32")["bech32"]
     cases: list[tuple[Node, Node, dict[str, object], str]] = [
-        (payer, router, {"amount": 100_000}, "so small a channel"),
+        (payer, router, {"amount": 100_000}, "at least 370575 sat"),
         (payer, router, {"amount": FUNDING_SAT, "channel_type": [12]}, "needs option_anchors"),
         (router, payer, {"amount": FUNDING_SAT, "close_to": elsewhere}, "only to the sweep address"),
     ]
@@ -238,10 +245,11 @@ def test_old_channels_go_on_unguarded(cleanup: ExitStack) -> None:
 
 
 def test_two_nodes_share_one_cluster(cleanup: ExitStack) -> None:
-    cln = Network(BareCluster(cleanup))
+    cln = Network(BareCluster(cleanup, edit=allowing_close_scripts("second")))
     payer, router, payee = cln.path
     subprocess.run([PROGRAM, "node", "add", "second", "--dir", cln.cluster.folder], check=True)
     payee.guard("second")
+    payee.lines.append(CLOSE_TO)
     cln.open_both()
     cln.pay(cln.path[::-1], 100_000_000)
     held = cln.hold(cln.path, 300_000)

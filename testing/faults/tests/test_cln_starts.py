@@ -14,7 +14,7 @@ pytestmark = needs_lightningd
 def test_each_refusal_names_its_cause(cleanup: ExitStack) -> None:
     node = Node(BareCluster(cleanup), "router")
     node.guard()
-    settings, lines, folder = node.settings, node.lines, node.home / "quorumwatch"
+    settings, lines = node.settings, node.lines
 
     def refuses(cause: str) -> None:
         said = node.refusal()
@@ -39,13 +39,6 @@ def test_each_refusal_names_its_cause(cleanup: ExitStack) -> None:
     node.start()
     require("stop the node first" in node.connector("recover").stderr, "a running node is told to recover")
     node.kill()
-
-    (folder / "stock").unlink()
-    (folder / "stock").mkdir()
-    for daemon in ("hsmd", "channeld", "onchaind", "openingd"):
-        (folder / "stock" / f"lightning_{daemon}").write_text("#!/bin/sh\necho v26.06.6\n")
-        (folder / "stock" / f"lightning_{daemon}").chmod(0o755)
-    refuses("Core Lightning v26.06.6 is untested")
 
 
 def test_a_node_with_another_nodes_bundle_does_not_start(cln: Network) -> None:

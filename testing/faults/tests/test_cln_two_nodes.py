@@ -1,23 +1,53 @@
-"""Two nodes of one cluster, whose closes pay the same sweep address."""
+"""Two nodes of one cluster, with a channel between them."""
 
 from contextlib import ExitStack
 
-from faults.rig.cln.network import BareCluster, Network, needs_lightningd
-from faults.rig.verdict import expect_failure, require
+import pytest
+
+from faults.rig.cln.network import (
+    CLOSE_TO,
+    FUNDING_SAT,
+    BareCluster,
+    Network,
+    allowing_close_scripts,
+    needs_lightningd,
+)
+from faults.rig.cln.node import CommandError
+from faults.rig.verdict import require
 from faults.rig.waiting import until
 
 pytestmark = needs_lightningd
 
 
-def test_their_channel_closes_cooperatively(cleanup: ExitStack) -> None:
+@pytest.mark.parametrize("with_descriptor", ["funder", "fundee", "both"])
+def test_their_channel_closes_cooperatively(cleanup: ExitStack, with_descriptor: str) -> None:
+    cln = Network(BareCluster(cleanup, edit=allowing_close_scripts("node", "second")))
+    _, funder, other = cln.path
+    cln.cluster.node_command("add", "second").check_returncode()
+    other.guard("second")
+    for node in {"funder": [funder], "fundee": [other], "both": [funder, other]}[with_descriptor]:
+        node.lines.append(CLOSE_TO)
+    cln.start()
+    cln.open((funder, other))
+    cln.pay([other, funder], 1_000_000)
+    until(lambda: not funder.channel(other)["htlcs"] and not other.channel(funder)["htlcs"], "the payment")
+    require(funder.rpc("close", other.id, 10)["type"] == "mutual", "the close is forced")
+    cln.mine(2)
+
+    ends = {"node": funder.channel(other), "second": other.channel(funder)}
+    for name, end in ends.items():
+        until(lambda: cln.shown(end, name)["chain"]["swept_sat"], "the close")  # noqa: B023
+    ours, theirs = (cln.shown(end, name)["chain"]["swept_sat"] for name, end in ends.items())
+    require(theirs == FUNDING_SAT // 2 - 1_000 and ours > theirs, f"they are shown {ours} and {theirs} sat")
+    require(not cln.cluster.alarms(), f"{cln.cluster.alarms()}")
+
+
+def test_one_whose_close_would_be_forced_is_not_opened(cleanup: ExitStack) -> None:
     cln = Network(BareCluster(cleanup))
     _, funder, other = cln.path
     cln.cluster.node_command("add", "second").check_returncode()
     other.guard("second")
     cln.start()
-    cln.open((funder, other))
-    cln.pay([other, funder], 1_000_000)
-    until(lambda: not funder.channel(other)["htlcs"] and not other.channel(funder)["htlcs"], "the payment")
-    kind = funder.rpc("close", other.id, 10)["type"]
-    require("takes from the holder's balance" not in funder.log(), "the cluster refuses fair terms")
-    expect_failure("cln-two-nodes-close-is-forced", kind, right="mutual", today="unilateral")
+    funder.connect(other)
+    with pytest.raises(CommandError, match="both ends would close to one address"):
+        funder.rpc("fundchannel_start", other.id, FUNDING_SAT)

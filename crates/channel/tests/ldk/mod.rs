@@ -29,7 +29,14 @@ pub fn random_params(both: &[SideSecrets; 2], rng: &mut impl Rng) -> ChannelPara
         .each_ref()
         .map(|secrets| Party { keys: secrets.basepoints(), to_self_delay: rng.random_range(1..2016) });
     let funding = Funding { txid: rng.random(), vout: rng.random(), value_sat: 1 << 30 };
-    ChannelParams { funding, holder_is_funder: rng.random(), holder, counterparty, limits: None }
+    ChannelParams {
+        funding,
+        holder_is_funder: rng.random(),
+        holder,
+        counterparty,
+        limits: None,
+        close_script: Vec::new(),
+    }
 }
 
 /// The channel as LDK would see it from the side of `owner`.

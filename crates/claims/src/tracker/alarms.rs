@@ -47,7 +47,9 @@ impl Engine {
 
     fn address_alarms(&self) -> impl Iterator<Item = Alarm> {
         self.channels.cases.iter().filter_map(|(&channel, case)| {
-            let Kind::Cooperative { paid } = &case.closure.as_ref()?.kind else { return None };
+            let Kind::Cooperative { paid, is_close_script: false } = &case.closure.as_ref()?.kind else {
+                return None;
+            };
             (*paid != self.sweep_script).then_some(Alarm::OtherAddress { channel, txid: case.spend.txid })
         })
     }

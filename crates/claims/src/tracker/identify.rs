@@ -50,6 +50,8 @@ pub(crate) enum Kind {
     Cooperative {
         /// Where our balance went.
         paid: ScriptBuf,
+        /// That is the script which the channel was opened with.
+        is_close_script: bool,
     },
     /// The output was never the channel's, so nothing of ours was in it.
     Foreign,
@@ -119,9 +121,9 @@ pub(crate) fn identify(signer: &Signer, history: &dyn History, close: &Unidentif
         closure.unexplained.clear();
         // Against an earlier state, the peer's output may be the only one that fits our balance.
         let is_current = record.frozen().is_some() || close.evidence == Vetting::TrustedMajority;
-        let paid = paid_cooperatively(signer, record, spend);
-        if let Some(paid) = paid.filter(|paid| is_current || **paid == *signer.sweep_script()) {
-            closure.kind = Kind::Cooperative { paid };
+        let paid = paid_cooperatively(signer, record, params, spend);
+        if let Some(paid) = paid.filter(|paid| is_current || is_known(signer, params, paid)) {
+            closure.kind = Kind::Cooperative { is_close_script: params.closes_to(paid.as_bytes()), paid };
         }
         return closure;
     };
@@ -170,21 +172,32 @@ fn opens_funding_script(params: &ChannelParams, transaction: &Transaction) -> bo
 
 /// The script that takes our balance, if this is a cooperative close. One that the node ordered may pay a sweep
 /// address that has changed since, of which nothing is kept.
-fn paid_cooperatively(signer: &Signer, record: &Channel, spend: &Spend) -> Option<ScriptBuf> {
+fn paid_cooperatively(
+    signer: &Signer,
+    record: &Channel,
+    params: &ChannelParams,
+    spend: &Spend,
+) -> Option<ScriptBuf> {
     let transaction = &*spend.transaction;
     let was_agreed = record.seal.as_ref().is_some_and(|seal| seal.intent.was_cooperative());
     let outputs = transaction.output.iter().take(if was_agreed { 2 } else { 0 });
-    let scripts = [signer.sweep_script()].into_iter().chain(outputs.map(|output| &*output.script_pubkey));
+    let known = [Script::from_bytes(&params.close_script), signer.sweep_script()];
+    let known = known.into_iter().filter(|script| !script.is_empty());
+    let scripts = known.chain(outputs.map(|output| &*output.script_pubkey));
     // The signer would also take the peer's larger output, or none for a small balance. But only one side bears the fee.
     let misfit = |ours: &&Script| {
         let (to_us, to_them) = (paid(transaction, ours, true), paid(transaction, ours, false));
         let commitments = record.states().filter_map(|state| Some(&state.holder.as_ref()?.commitment));
         let gaps = commitments
             .map(|it| to_us.abs_diff(it.to_holder_sat).min(to_them.abs_diff(it.to_counterparty_sat)));
-        (to_us == 0 || *ours != signer.sweep_script(), gaps.min())
+        (to_us == 0 || !is_known(signer, params, ours), gaps.min())
     };
     let possible = scripts.filter(|ours| could_be_cooperative(signer, record, transaction, ours));
     possible.min_by_key(misfit).map(Script::to_owned)
+}
+
+fn is_known(signer: &Signer, params: &ChannelParams, script: &Script) -> bool {
+    script == signer.sweep_script() || params.closes_to(script.as_bytes())
 }
 
 fn paid(transaction: &Transaction, ours: &Script, to_us: bool) -> u64 {

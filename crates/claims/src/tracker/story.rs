@@ -92,7 +92,7 @@ fn read(
         let outputs = || spend.transaction.output.iter();
         let has_change = inputs().any(|outpoint| claimed(outpoint).is_none());
         let is_payout = |(vout, TxOut { script_pubkey: script, .. }): &(usize, &TxOut)| match &closure.kind {
-            Kind::Cooperative { paid } => script == paid && !is_other_ends(record, close, *vout),
+            Kind::Cooperative { paid, .. } => script == paid && !is_other_ends(record, close, *vout),
             _ if matches!(kind, TransactionKind::Commitment | TransactionKind::Anchor) => false,
             _ => *script != closure.delayed_script && !(has_change && **script == *fee_script),
         };

@@ -36,6 +36,7 @@ fn params(world: &World, id: ChannelName, other: ChannelName) -> ChannelParams {
         holder: party(id),
         counterparty: party(other),
         limits: None,
+        close_script: Vec::new(),
     }
 }
 

@@ -207,6 +207,36 @@ fn a_cooperative_close_to_an_earlier_sweep_address_is_no_theft_and_is_pruned() {
     }
 }
 
+/// As between two of our nodes, where only this one has a script of its own.
+#[test]
+fn a_close_to_the_channels_own_script_is_ours_whatever_pays_the_sweep_address() {
+    for holder_is_funder in [false, true] {
+        let mut world = World::new();
+        let (id, sweep) = (ChannelName::of_first_node(1), world.signer().sweep_script().to_bytes());
+        for machine in &mut world.machines {
+            let signer = signer::Signer::new(&signer::Seed([7; 32]), machine.index, sweep.clone().into());
+            machine.signer = Arc::new(signer.with_close_script_nodes([id.node].into()));
+        }
+        world.restart_all();
+        let own = bitcoin::ScriptBuf::new().to_p2wsh();
+        let peer = counterparty::Peer::named(1, id, world.signer().basepoints(id), holder_is_funder);
+        world.open_with(peer.closing_to(&own));
+        let state = world.state(id);
+        let terms = Arc::new(channel::Closing { counterparty_script: sweep, ..state.closing(&own) });
+        let reply =
+            world.run(Operation::Close { channel: id, within_blocks: 6, closing: Some(terms.clone()) });
+        let Ok(Reply::Frozen { signature: Some(signature), .. }) = reply else { panic!("{reply:?}") };
+        world.give_to_miner([state.closing_tx(&terms, &signature).unwrap()]);
+        world.mine(2);
+        assert!(told(&world, id, Spender::Cooperative) && !told(&world, id, Spender::Unknown));
+        assert_eq!(world.status(0).alarms, [""; 0]);
+        let Ok(Reply::OnChain(found)) = world.run(Operation::OnChain { channel: id }) else { panic!() };
+        let swept_sat =
+            found.close.confirmed().unwrap().transactions.iter().map(|it| it.swept_sat).sum::<u64>();
+        assert_eq!(swept_sat, terms.to_holder_sat);
+    }
+}
+
 #[test]
 fn an_overdue_cooperative_close_is_forced_once_the_wait_for_a_proof_is_over() {
     let mut world = World::new();

@@ -24,6 +24,22 @@ const ADDED: u8 = 10;
 const COMMITTED: u8 = 14;
 const RESOLVED: u8 = 15;
 
+/// A reply that accepts an offer, without what later releases have added.
+pub const BARE_OFFER_REPLY_BYTES: usize = 2 + 8 + 2 + 1;
+
+/// The lengths that differ between releases. All are of fields that the connector passes over.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    /// In `channeld_init`, from the funding up to the heights' states.
+    pub funding: usize,
+    /// From the fee rates' states up to the first signature.
+    pub rates: usize,
+    /// From the last commitment's changes up to the HTLCs.
+    pub counters: usize,
+    /// In the reply to an offer, after its text.
+    pub offer_reply: usize,
+}
+
 pub enum Order {
     /// The funding has confirmed at this short channel id.
     Confirmed(u64),
@@ -76,8 +92,16 @@ pub fn is_offer_reply(bytes: &[u8]) -> bool {
 }
 
 /// What `channeld` says of an HTLC that it cannot add.
-pub fn declined_offer(why: &str) -> Vec<u8> {
-    message(OFFER_REPLY, &[&[0; 8], &short(&TEMPORARY_NODE_FAILURE.to_be_bytes()), why.as_bytes(), &[0, 0]])
+pub fn declined_offer(why: &str, layout: Layout) -> Vec<u8> {
+    message(
+        OFFER_REPLY,
+        &[
+            &[0; 8],
+            &short(&TEMPORARY_NODE_FAILURE.to_be_bytes()),
+            why.as_bytes(),
+            &vec![0; 1 + layout.offer_reply],
+        ],
+    )
 }
 
 pub fn known_preimage(preimage: Preimage) -> Vec<u8> {
@@ -157,20 +181,24 @@ pub struct Existing<'a> {
 }
 
 impl<'a> Init<'a> {
-    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+    pub fn parse(bytes: &'a [u8], layout: Layout) -> Option<Self> {
         let r = &mut Reader(bytes);
         let (mut feerate_per_kw, mut dust_limit_sat, mut most_offers, mut most_offers_at) = (0, 0, 0, 0);
         let (before_htlcs, (chain, channel, count)) = spanned(r, |r| {
             let most_by_state = |r: &mut Reader| {
-                (0..HTLC_STATES)
-                    .try_fold(0, |most, _| Some(if r.flag()? { r.u32()?.max(most) } else { most }))
+                // Any other flag shows a wrong layout, after which the rest may fit by chance.
+                (0..HTLC_STATES).try_fold(0, |most, _| match r.u8()? {
+                    0 => Some(most),
+                    1 => Some(r.u32()?.max(most)),
+                    _ => None,
+                })
             };
             r.u16().filter(|kind| *kind == 1000)?;
             let chain = r.array()?;
             (0..FEATURE_SETS).try_for_each(|_| r.short().map(drop))?;
             let (_capabilities, channel) = (r.list(Reader::u32)?, BoltId(r.array()?));
             // The funding and heights, our settings and the peer's, and then the fee rates.
-            most_by_state(r.skip(36 + 8 + 3 * 4)?)?;
+            most_by_state(r.skip(layout.funding)?)?;
             r.skip(4)?;
             for _ in 0..2 {
                 dust_limit_sat = r.u64()?.max(dust_limit_sat);
@@ -179,11 +207,11 @@ impl<'a> Init<'a> {
                 r.skip(8)?;
             }
             feerate_per_kw = most_by_state(r)?;
-            r.skip(6 * 4 + 1)?;
+            r.skip(layout.rates)?;
             // A signature, the peer's keys, the funder, our balance, our keys, a timer and a flag.
             r.skip(65 + 7 * 33 + 1 + 8 + 5 * 33 + 4 + 1)?;
             let _last_sent = r.list(|r| r.take(1 + 8))?;
-            Some((chain, channel, r.skip(5 * 8)?.u16()?))
+            Some((chain, channel, r.skip(layout.counters)?.u16()?))
         })?;
         let htlcs = (0..count).map(|_| Existing::parse(r)).collect::<Option<_>>()?;
         let after_htlcs = r.0;

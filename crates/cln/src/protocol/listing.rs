@@ -92,6 +92,12 @@ impl Listed {
         Point(self.peer_id.0)
     }
 
+    pub fn short_id(&self) -> Option<u64> {
+        let id: client::ShortChannelId =
+            self.short_channel_id.as_ref().filter(|_| !self.is_stub())?.parse().ok()?;
+        Some(id.0.get())
+    }
+
     pub fn phase(&self) -> Phase {
         Phase::of(&self.state)
     }

@@ -4,6 +4,7 @@ pub mod backup;
 pub mod daemon;
 pub mod hsm;
 pub mod listing;
+pub mod opening;
 pub mod peer;
 
 /// Reads big-endian fields. `None` means that the message is too short.

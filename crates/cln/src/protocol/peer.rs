@@ -7,7 +7,6 @@ use channel::{
 
 use super::{Reader, message, short};
 
-pub const UPFRONT_SHUTDOWN_SCRIPT: usize = 4;
 pub const ANCHORS: usize = 22;
 const TX_ABORT: u16 = 74;
 
@@ -66,10 +65,27 @@ impl FromPeer {
     }
 }
 
-/// The temporary channel id and the dust limit of an `accept_channel`.
-pub fn accepted_dust_limit(bytes: &[u8]) -> Option<(BoltId, u64)> {
-    let r = &mut Reader(bytes);
-    (r.u16()? == 33).then(|| Some((BoltId(r.array()?), r.u64()?)))?
+/// An `accept_channel`.
+pub struct Acceptance<'a> {
+    /// The temporary one.
+    pub channel: BoltId,
+    pub dust_limit_sat: u64,
+    /// Empty if it names none.
+    pub close_script: &'a [u8],
+}
+
+impl<'a> Acceptance<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let r = &mut Reader(bytes);
+        r.u16().filter(|kind| *kind == 33)?;
+        let (channel, dust_limit_sat) = (BoltId(r.array()?), r.u64()?);
+        // It is the first record, and too short for a length of several bytes.
+        let mut script = || {
+            let length = (r.skip(3 * 8 + 4 + 2 + 2 + 6 * 33)?.u8()? == 0).then(|| r.u8())??;
+            r.take(length.into())
+        };
+        Some(Self { channel, dust_limit_sat, close_script: script().unwrap_or_default() })
+    }
 }
 
 pub fn is_commitment(bytes: &[u8]) -> bool {

@@ -60,7 +60,7 @@ pub fn closing(
         Closing { to_holder_sat, to_counterparty_sat, holder_script: close_to.to_vec(), counterparty_script };
     ensure!(
         tx::closing_tx(params, &closing).compute_txid() == tx.compute_txid(),
-        "the close is not the transaction of closing_signed that pays the sweep address"
+        "the close is not the transaction of closing_signed that pays the address of the opening"
     );
     Ok(closing)
 }

@@ -24,11 +24,13 @@ impl Cap {
 
 pub fn admit_opening(per_kw: u32, limits: ChannelLimits) -> Result<()> {
     let slots = limits.htlcs_each_way;
+    let most_per_kw = FeeRoom::of(limits, 0).most_per_kw(slots + slots.min(FeeRoom::LEAST_SLOTS));
     ensure!(
-        Cap::at(per_kw, limits, 0).offers >= slots.min(FeeRoom::LEAST_SLOTS),
-        "at {} sat/vB a channel with {slots} slots could pass its fee limit: lower max-concurrent-htlcs, or wait for \
-         lower fees",
-        per_kw / 250
+        per_kw <= most_per_kw,
+        "at {} sat/vB a channel with {slots} slots could pass its fee limit: wait for {} sat/vB or less, or lower \
+         max-concurrent-htlcs",
+        per_kw.div_ceil(250),
+        most_per_kw / 250
     );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Every decision of the connector, with no I/O and no clock.
 
+pub mod addresses;
 mod amounts;
 pub mod entry;
 pub mod feerates;

@@ -1,7 +1,7 @@
 //! The node's settings that a guarded channel depends on, and the terms on which one is opened.
 
-use anyhow::{Context, Result, ensure};
-use bitcoin::{Address, Network};
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::{Address, Amount, Network};
 use channel::{Basepoints, ChannelLimits, ChannelParams, Party, Side};
 use policy::{FeeRoom, Limits, Node};
 use serde_json::Value;
@@ -84,33 +84,66 @@ impl Settings {
         let dust_sat =
             number("max-dust-htlc-exposure-msat", "value_msat")?.div_ceil(1000) + FeeRoom::SPARE_DUST_SAT;
         let channel = ChannelLimits { htlcs_each_way: slots as u16, dust_sat, ..ChannelLimits::USUAL };
-        fits(channel, limits.fee_limit_sat(u64::MAX, 0, Side::Holder, Node::AsksFirst), "any channel")?;
+        let limit_sat = limits.fee_limit_sat(u64::MAX, 0, Side::Holder, Node::AsksFirst);
+        ensure!(
+            channel.fee_sat() <= limit_sat,
+            "max-concurrent-htlcs and max-dust-htlc-exposure-msat allow a fee of {} sat, and the limit for any \
+             channel is {limit_sat} sat",
+            channel.fee_sat()
+        );
         Ok(Self { delta: delta.try_into().context("cltv-delta is too large")?, channel })
     }
-}
-
-fn fits(channel: ChannelLimits, limit_sat: u64, what: &str) -> Result<()> {
-    ensure!(
-        channel.fee_sat() <= limit_sat,
-        "max-concurrent-htlcs and max-dust-htlc-exposure-msat allow a fee of {} sat, and the limit for {what} is \
-         {limit_sat} sat",
-        channel.fee_sat()
-    );
-    Ok(())
 }
 
 /// What the node and the cluster ask of a new channel.
 #[derive(Clone)]
 pub struct Terms {
     pub sweep: Address,
+    /// The cluster file's `close_script_nodes` names this node.
+    pub may_close_elsewhere: bool,
     pub cluster: Limits,
     pub channel: ChannelLimits,
 }
 
 impl Terms {
     pub fn admit_size(&self, funding_sat: u64, funder: Side) -> Result<()> {
-        let limit_sat = self.cluster.fee_limit_sat(funding_sat, 0, funder, Node::AsksFirst);
-        fits(self.channel, limit_sat, "so small a channel")
+        let fits =
+            |sat| self.channel.fee_sat() <= self.cluster.fee_limit_sat(sat, 0, funder, Node::AsksFirst);
+        if fits(funding_sat) {
+            return Ok(());
+        }
+        let (mut too_small, mut enough) = (funding_sat, Amount::MAX_MONEY.to_sat());
+        ensure!(
+            fits(enough),
+            "max-concurrent-htlcs and max-dust-htlc-exposure-msat fit no channel's fee limit"
+        );
+        while too_small + 1 < enough {
+            let middle = too_small.midpoint(enough);
+            *(if fits(middle) { &mut enough } else { &mut too_small }) = middle;
+        }
+        bail!("a channel must have at least {enough} sat")
+    }
+
+    pub fn admit_close_script(&self, script: &[u8]) -> Result<()> {
+        ensure!(
+            script == self.sweep.script_pubkey().as_bytes()
+                || (self.may_close_elsewhere && !script.is_empty()),
+            "a guarded channel closes only to the sweep address, {}, unless the cluster file's close_script_nodes \
+             names this node",
+            self.sweep
+        );
+        Ok(())
+    }
+
+    /// A funder's `lightningd` takes the first output with its script for its own. If that is the peer's, it finds the
+    /// fee too high, and forces the close.
+    pub fn admit_fundees_script(ours: &[u8], theirs: &[u8]) -> Result<()> {
+        ensure!(
+            theirs.is_empty() || ours != theirs,
+            "both ends would close to one address, so the close would be forced: give one of them a \
+             quorumwatch-close-to, or name another close_to"
+        );
+        Ok(())
     }
 
     pub fn admit_dust_limit(sat: u64) -> Result<()> {
@@ -121,14 +154,17 @@ impl Terms {
 
     pub fn params(&self, keys: Basepoints, setup: &Setup) -> Result<ChannelParams> {
         ensure!(setup.has_anchors, "a guarded channel needs option_anchors");
-        ensure!(setup.close_to == self.sweep.script_pubkey().as_bytes(), "close_to is not the sweep address");
+        self.admit_close_script(&setup.close_to)?;
         let params = ChannelParams {
             funding: setup.funding,
             holder_is_funder: setup.holder_is_funder,
             holder: Party { keys, to_self_delay: setup.holder_delay },
             counterparty: setup.counterparty,
             limits: Some(self.channel),
+            // Also if it is the sweep address, which may change.
+            close_script: setup.close_to.clone(),
         };
+        channel::check_params(&params)?;
         self.cluster.admit_opening(&params, 0, Node::AsksFirst)?;
         Ok(params)
     }

@@ -24,6 +24,8 @@ pub struct Channel {
     /// The peer will echo the `tx_abort` that declined its splice, perhaps to the next `channeld`.
     pub awaits_abort: AtomicBool,
     pub refused_closes: AtomicU32,
+    /// The last that the cluster has, or is being told.
+    pub label: Mutex<Option<client::Label>>,
     rules: Mutex<Guarded>,
     stage: watch::Sender<Stage>,
 }
@@ -37,6 +39,7 @@ impl Channel {
             turn: tokio::sync::Mutex::default(),
             awaits_abort: AtomicBool::default(),
             refused_closes: AtomicU32::default(),
+            label: Mutex::default(),
             stage: watch::Sender::new(rules.stage()),
             rules: Mutex::new(rules),
         })

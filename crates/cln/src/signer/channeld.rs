@@ -21,6 +21,7 @@ use crate::{
         hsm::Client,
         peer::{self, BoltId, FromPeer},
     },
+    release,
     rules::{feerates::Cap, guarded::Stage, refunds::Arrival},
     socket::{Frame, Sender, Socket},
 };
@@ -54,7 +55,7 @@ pub async fn relay(
 ) -> Option<()> {
     let version = master.daemon.message().await?;
     let first = master.outer.ask(version).await?;
-    let Some(mut init) = Init::parse(&first) else {
+    let Some(mut init) = Init::parse(&first, release::layout()) else {
         log::stop(anyhow!("cannot read channeld's first message")).await
     };
     _ = named.set(init.channel);
@@ -162,9 +163,15 @@ impl Relay {
     async fn offer(&self, htlc: channel::Htlc, replies: &Replies, lightningd: &Sender) -> bool {
         let refusal = self.node.admit_offer(htlc, self.id).await.err();
         let mut replies = replies.lock().await;
-        replies.push_back(refusal.as_ref().map(|why| daemon::declined_offer(&why.to_string())));
+        replies.push_back(
+            refusal.as_ref().map(|why| daemon::declined_offer(&why.to_string(), release::layout())),
+        );
         send_declined(&mut replies, lightningd).await;
-        refusal.inspect(|why| tracing::info!("no forward over channel {}: {why}", self.id)).is_none()
+        if let Some(why) = &refusal {
+            tracing::warn!("no forward over channel {}: {why}", self.id);
+            self.node.health.note_declined_forward();
+        }
+        refusal.is_none()
     }
 
     async fn relay_peer(self: Arc<Self>, Tapped { mut outer, mut daemon }: Tapped) {
@@ -285,9 +292,10 @@ impl Relay {
         channeld.send(order).await;
     }
 
-    /// Has the announcement signed before `lightningd`'s main loop asks for it.
+    /// Labels the channel, and has its announcement signed before `lightningd`'s main loop asks for it.
     fn announce(&self, short_id: u64) {
         if let (Some(channel), Some(us)) = (&self.guarded, self.node.lightningd.get()) {
+            self.node.label(channel, self.client.peer, Some(short_id));
             let text = peer::announcement(self.chain, short_id, us.id, self.client.peer, &channel.params);
             tokio::spawn(self.node.sign_announcement(channel.clone(), text));
         }

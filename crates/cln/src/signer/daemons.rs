@@ -66,8 +66,8 @@ async fn answer_all(
                 continue;
             }
             (Request::TapOpeningd, _) => {
-                let Some(peer) = tapped(daemon).await else { break };
-                tokio::spawn(openingd::relay(peer));
+                let Some((master, peer)) = tapped(daemon).await.zip(tapped(daemon).await) else { break };
+                tokio::spawn(openingd::relay(node, client.peer, master, peer));
                 continue;
             }
             (Request::Revoke(number), None) => {
@@ -136,6 +136,7 @@ async fn answer(
                 node.save(channel, step).await?;
                 if is_opening {
                     _ = node.writer.wait().await.name_peer(id, &hex::encode(client.peer.0));
+                    node.label(channel, client.peer, None);
                 }
             }
             Next::SaveFact(theirs) => {

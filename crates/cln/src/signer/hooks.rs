@@ -1,12 +1,13 @@
 //! The plugin's hooks and commands.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use channel::{PaymentHash, Preimage, Side};
+use bitcoin::Address;
+use channel::{PaymentHash, Point, Preimage, Side};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{io::BufReader, net::UnixListener};
 
-use super::{arrivals, json, log, node::Node, rpc::Rpc};
+use super::{arrivals, close_to, health, json, log, node::Node, rpc::Rpc};
 use crate::{
     protocol::{
         listing::{Hex, Listed},
@@ -23,7 +24,18 @@ pub fn manifest() -> Value {
     json!({
         "dynamic": false,
         "nonnumericids": true,
-        "options": [],
+        "options": [
+            {
+                "name": close_to::OPTION,
+                "type": "string",
+                "description": "A descriptor that has a fresh address for each guarded channel's cooperative close",
+            },
+            {
+                "name": health::METRICS_OPTION,
+                "type": "string",
+                "description": "An IP address and a port, at which anyone who reaches it can read /metrics",
+            },
+        ],
         "subscriptions": ["block_added", "invoice_payment"],
         "hooks": [
             "openchannel",
@@ -86,7 +98,7 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
         "init" => {
             // It may be relative, to the folder that the signer runs in.
             let rpc = Rpc(params["configuration"]["rpc-file"].as_str().unwrap_or_default().into());
-            if let Err(cause) = node.start(rpc).await {
+            if let Err(cause) = start(node, rpc, &params["options"]).await {
                 log::stop(cause).await
             }
             json!({})
@@ -96,8 +108,14 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
             Value::Null
         }
         "openchannel" => match accept(node, &params["openchannel"]) {
-            Ok(terms) => json!({ "result": "continue", "close_to": terms.sweep.to_string() }),
-            Err(cause) => json!({ "result": "reject", "error_message": cause.to_string() }),
+            Ok(()) => json!({ "result": "continue" }),
+            Err(cause) => {
+                tracing::info!(
+                    "declined a channel with {}: {cause}",
+                    params[method]["id"].as_str().unwrap_or("a peer")
+                );
+                json!({ "result": "reject", "error_message": cause.to_string() })
+            }
         },
         "htlc_accepted" => {
             arrivals::judge(node, &params).await.unwrap_or_else(|| json!({ "result": "continue" }))
@@ -115,6 +133,7 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
                 Ok(()) => json!({ "result": "continue" }),
                 Err(cause) => {
                     tracing::warn!("a payment is failed back: {cause}");
+                    node.health.note_declined_payment();
                     json!({ "failure_message": arrivals::TEMPORARY_NODE_FAILURE })
                 }
             }
@@ -141,6 +160,18 @@ async fn answer(node: &'static Node, method: &str, mut params: Value) -> Result<
     })
 }
 
+async fn start(node: &'static Node, rpc: Rpc, options: &Value) -> Result<()> {
+    if let Some(descriptor) = options[close_to::OPTION].as_str() {
+        node.close_to.load(descriptor, node.config.cluster.network, &rpc).await?;
+    }
+    if let Some(address) = options[health::METRICS_OPTION].as_str() {
+        node.serve_metrics(address)?;
+    }
+    node.start(rpc).await?;
+    tokio::spawn(node.watch_health());
+    Ok(())
+}
+
 /// A command's parameters come by name or by place.
 fn param<'a>(params: &'a Value, name: &str, place: usize) -> &'a Value {
     if params.is_array() { &params[place] } else { &params[name] }
@@ -164,13 +195,12 @@ fn describe(node: &Node, listed: &Listed) -> Value {
     })
 }
 
-fn accept(node: &Node, offer: &Value) -> Result<Terms> {
+fn accept(node: &Node, offer: &Value) -> Result<()> {
     let (terms, sat) = (node.terms()?, |name: &str| offer[name].as_u64().unwrap_or(0) / 1000);
     let mut bits = offer["channel_type"]["bits"].as_array().into_iter().flatten();
     ensure!(bits.any(|bit| *bit == peer::ANCHORS), "this node needs option_anchors");
     terms.admit_size(sat("funding_msat"), Side::Counterparty)?;
-    Terms::admit_dust_limit(sat("dust_limit_msat"))?;
-    Ok(terms)
+    Terms::admit_dust_limit(sat("dust_limit_msat"))
 }
 
 async fn judge_command(node: &Node, mut command: Value) -> Result<Value> {
@@ -179,36 +209,38 @@ async fn judge_command(node: &Node, mut command: Value) -> Result<Value> {
         ensure!(!names_guarded(node, &command["params"]), "a guarded channel cannot be spliced");
         return Ok(json!({ "result": "continue" }));
     }
-    let (sweep, params) = (json!(node.terms()?.sweep.to_string()), &mut command["params"]);
-    let asked = param(params, "close_to", CLOSE_TO);
-    ensure!(
-        asked.is_null() || *asked == sweep,
-        "a guarded channel closes only to the sweep address, {sweep}"
-    );
+    let (terms, params) = (node.terms()?, &mut command["params"]);
 
     // The signer would refuse it too, but cannot say why.
     let rates = node.rpc().await.call("feerates", json!({ "style": "perkw" })).await?;
     if let Ok(per_kw) = u32::deserialize(&rates["perkw"]["unilateral_anchor_close"]) {
-        feerates::admit_opening(per_kw, node.terms()?.channel)?;
+        feerates::admit_opening(per_kw, terms.channel)?;
     }
 
-    // The node forgets `close_to` for a peer that takes no upfront script.
     let id = param(params, "id", 0).as_str().context("missing required parameter: id")?;
     let peers = node.rpc().await.list("listpeers", json!({ "id": id }), "peers").await?;
     if let Some(features) = peers.first().and_then(|peer| hex::decode(peer["features"].as_str()?).ok()) {
         ensure!(
-            [peer::ANCHORS, peer::UPFRONT_SHUTDOWN_SCRIPT]
-                .iter()
-                .all(|bit| peer::has_feature(&features, *bit)),
-            "a guarded channel needs a peer with option_anchors and option_upfront_shutdown_script"
+            peer::has_feature(&features, peer::ANCHORS),
+            "a guarded channel needs a peer with option_anchors"
         );
     }
+
+    let named = param(params, "close_to", CLOSE_TO);
+    if !named.is_null() {
+        let address = named.as_str().and_then(|text| text.parse::<Address<_>>().ok());
+        let address = address.context("close_to is not an address")?.assume_checked();
+        terms.admit_close_script(address.script_pubkey().as_bytes())?;
+        return Ok(json!({ "result": "continue" }));
+    }
+    let Hex(peer_id) = Hex::deserialize(param(params, "id", 0)).context("id is not a node's id")?;
+    let address = json!(node.next_close_address(&terms, Point(peer_id), &[])?.to_string());
     match params {
         Value::Array(list) => {
             list.resize(list.len().max(CLOSE_TO + 1), Value::Null);
-            list[CLOSE_TO] = sweep;
+            list[CLOSE_TO] = address;
         }
-        named => named["close_to"] = sweep,
+        named => named["close_to"] = address,
     }
     Ok(json!({ "replace": command }))
 }

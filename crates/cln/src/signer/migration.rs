@@ -112,6 +112,7 @@ mod tests {
             holder: party,
             counterparty: party,
             limits: None,
+            close_script: Vec::new(),
         };
         // It has no commitment, secret, close or announcement, and is abandoned.
         let entry = borsh::to_vec(&(ChannelId(3), Some(4u64), &params, vec![5u8], [0u8; 11], true))?;

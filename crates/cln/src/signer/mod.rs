@@ -7,11 +7,14 @@ mod bundle;
 mod channel;
 mod channeld;
 mod chores;
+mod close_to;
 mod closes;
 mod daemons;
+mod health;
 mod hooks;
 pub mod journal;
 mod json;
+mod labels;
 mod leaving;
 mod lightningd;
 mod loading;
@@ -49,6 +52,8 @@ use crate::{
 };
 
 pub fn run() -> Result<()> {
+    // First, so that the socket outlasts the words of a refusal. `lightningd` ends with it.
+    crate::release::admit_running()?;
     let mut requests = stock::inherited(3)?;
     let lightningd = requests.try_clone()?;
     let notes = notes::NoteFile::open(Path::new(folder::NAME))?;
@@ -59,7 +64,7 @@ pub fn run() -> Result<()> {
     let (stock, stocks_end) = UnixStream::pair()?;
     rustix::io::dup2(stocks_end, &mut requests)?;
     // It ends with its socket. It alone keeps the standard input, whose end tells `lightningd` that hsmd is gone.
-    secret::spawn_with_it(Daemon::Hsmd.command()).context("cannot run the stock hsmd")?;
+    secret::spawn_with_it(Daemon::Hsmd.command()?).context("cannot run the stock hsmd")?;
     drop(requests);
     rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
 

@@ -57,6 +57,8 @@ pub struct Node {
     /// By the channel's row in the database. An unguarded channel has none.
     pub slots: Mutex<HashMap<u64, Slot>>,
     pub openings: Openings,
+    pub close_to: super::close_to::CloseTo,
+    pub health: super::health::Health,
     pub payments: Mutex<Payments>,
     pub chores: Notify,
     pub stock: tokio::sync::Mutex<Socket>,
@@ -102,6 +104,8 @@ impl Node {
             channels,
             slots,
             openings,
+            close_to: Default::default(),
+            health: Default::default(),
             payments,
             chores,
             stock: stock.into(),

@@ -41,7 +41,9 @@ impl Node {
         let sweep =
             client::Status::agreed_sweep_address(&statuses).and_then(|text| text.parse::<Address<_>>().ok());
         if let (Some(sweep), Ok(cluster)) = (sweep, limits) {
-            *self.openings.terms.lock() = Some(Terms { sweep: sweep.assume_checked(), cluster, channel });
+            let may_close_elsewhere = client::Status::allow_close_scripts(&statuses, writer.node());
+            *self.openings.terms.lock() =
+                Some(Terms { sweep: sweep.assume_checked(), may_close_elsewhere, cluster, channel });
         }
     }
 
@@ -87,7 +89,7 @@ impl Node {
         })
     }
 
-    pub fn set_up(&self, client: Client, keys: &ChannelKeys, setup: &Setup) -> Result<()> {
+    pub fn set_up(&'static self, client: Client, keys: &ChannelKeys, setup: &Setup) -> Result<()> {
         let params = Arc::new(self.terms()?.params(keys.basepoints, setup)?);
         let mut rules =
             Guarded::unwritten(Entry::new(keys.id, Some(client.dbid), params, setup.close_to.clone()));
@@ -98,6 +100,7 @@ impl Node {
         let claim = || self.channels.lock().entry(channel.bolt_id).or_insert(channel.clone()).id;
         ensure!(!is_unguarded && claim() == channel.id, "there is a channel {} already", channel.bolt_id);
         self.insert(&channel);
+        self.use_up_close_address(client.peer, &setup.close_to);
         Ok(())
     }
 

@@ -339,6 +339,8 @@ impl Node {
     ) {
         if let Some(listed) = listed {
             _ = self.writer.wait().await.name_peer(channel.id, &hex::encode(listed.peer().0));
+            *channel.label.lock() = record.label();
+            self.label(channel, listed.peer(), listed.short_id());
         }
         let listed = listed.filter(|_| !channel.with(|rules| rules.entry().is_abandoned));
         let txid = listed.and_then(Listed::commitment_txid);

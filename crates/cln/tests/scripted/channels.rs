@@ -36,7 +36,7 @@ pub struct Tapped {
 }
 
 impl Tapped {
-    fn new(signer: &Wire) -> Result<Self> {
+    pub fn new(signer: &Wire) -> Result<Self> {
         Ok(Self { outer: signer.pass_socket()?, daemon: signer.pass_socket()? })
     }
 
@@ -45,6 +45,12 @@ impl Tapped {
         self.outer.send(message);
         self.daemon.hear()
     }
+}
+
+pub struct Openingd {
+    _signer: Wire,
+    pub master: Tapped,
+    pub peer: Tapped,
 }
 
 pub struct Channeld {
@@ -110,6 +116,7 @@ fn new_row(keys: Basepoints, txid: [u8; 32]) -> Result<Row> {
         holder: Party { keys, to_self_delay: 72 },
         counterparty: Party { keys: peers_secrets().basepoints(), to_self_delay: 144 },
         limits: None,
+        close_script: Vec::new(),
     };
     let (to_holder_sat, to_counterparty_sat) = (BALANCE_SAT, BALANCE_SAT);
     let commitment =
@@ -244,11 +251,12 @@ impl Node {
             !matches!(keys, Ok(None))
         })?;
         let mut row = new_row(keys?.context("no keys")?, txid)?;
+        row.params.close_script = self.cluster.layout().sweep_script().into_bytes();
         adjust(&mut row);
         let is_funder = row.params.holder_is_funder;
         let (value_sat, mut signer) = (row.params.funding.value_sat, self.client(dbid, CHANNELD)?);
         let funding = [&value_sat.to_be_bytes()[..], &[0; 8], &txid, &[0, 1]].concat();
-        let sweep = short(self.cluster.layout().sweep_address.script_pubkey().as_bytes());
+        let close_to = short(&row.params.close_script);
         let theirs = &hsm::reply::basepoints(&row.params.counterparty.keys)[2..];
         signer.ask(message(
             31,
@@ -256,7 +264,7 @@ impl Node {
                 &[is_funder.into()],
                 &funding,
                 &[0, 144],
-                &sweep,
+                &close_to,
                 &[0],
                 theirs,
                 &[0, 72, 0, 0],
@@ -294,13 +302,11 @@ impl Node {
         Ok(heard == init)
     }
 
-    /// Returns its socket to the signer, and that to the peer.
-    pub fn openingd(&mut self) -> Result<(Wire, Tapped)> {
+    pub fn openingd(&mut self) -> Result<Openingd> {
         let dbid = self.next_dbid();
         let signer = self.client(dbid, CHANNELD)?;
         signer.send(message(hsm::TAP_OPENINGD, &[]));
-        let peer = Tapped::new(&signer)?;
-        Ok((signer, peer))
+        Ok(Openingd { master: Tapped::new(&signer)?, peer: Tapped::new(&signer)?, _signer: signer })
     }
 
     pub fn channeld(&mut self, dbid: u64) -> &mut Channeld {

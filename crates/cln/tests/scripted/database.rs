@@ -30,6 +30,8 @@ pub struct Database {
     pub to_sign: Option<Psbt>,
     pub closed: Vec<Value>,
     pub height: u32,
+    /// The rate at which it would open a channel.
+    pub anchor_per_kw: u32,
     /// How long ago that block was mined.
     pub tip_age: Duration,
     /// The transactions of the block at that height, as the node's backend gives it.
@@ -196,7 +198,11 @@ impl Database {
                 json!({})
             }
             "batching" => json!({}),
-            "feerates" => json!({ "perkw": { "estimates": [{ "feerate": 7_500 }] } }),
+            "feerates" => json!({
+                "perkw": { "estimates": [{ "feerate": 7_500 }], "unilateral_anchor_close": self.anchor_per_kw },
+            }),
+            // They have option_anchors, and nothing else.
+            "listpeers" => json!({ "peers": [{ "features": "800000" }] }),
             "newaddr" => json!({ "bech32": self.coins[0]["address"] }),
             "listfunds" => json!({ "outputs": self.coins }),
             "staticbackup" => {

@@ -18,7 +18,7 @@ use client::{ChannelId, Operator};
 use lab::Cluster;
 use ldk_rig::scene::resent;
 use parking_lot::Mutex;
-use quorumwatch_cln::{protocol::message, stock::TESTED_VERSIONS};
+use quorumwatch_cln::protocol::message;
 use serde_json::{Value, json};
 use trace::Op;
 
@@ -41,6 +41,8 @@ pub struct Node {
     pub database: Arc<Mutex<Database>>,
     pub daemons: HashMap<u64, Channeld>,
     pub mined: Vec<Transaction>,
+    /// The plugin's lines, as far as a hook has been answered after them.
+    pub log: Vec<Value>,
     /// What `setup` has printed.
     config: String,
     run: Option<Run>,
@@ -70,15 +72,19 @@ impl Node {
     /// It is set up, and not started.
     pub fn new(cluster: &Arc<Cluster>, home: PathBuf) -> Result<Self> {
         fs::create_dir(&home)?;
-        let (lightningd, hsmd, this) =
-            (home.join("lightningd"), home.join("lightning_hsmd"), std::env::current_exe()?);
-        fs::write(
-            &lightningd,
-            format!("#!/bin/sh\n[ -z \"$1\" ] && exec {this:?} hsmd <&3\necho {}\n", TESTED_VERSIONS[0]),
-        )?;
+        let (lightningd, this) = (home.join("lightningd"), std::env::current_exe()?);
+        let script = format!(
+            r#"#!/bin/sh
+            [ -n "$1" ] && exec cat {home:?}/version
+            [ "${{0##*_}}" = hsmd ] && exec {this:?} hsmd <&3
+            exec {this:?} channeld "$(cat {home:?}/build)" >&3 2>&4"#
+        );
+        fs::write(&lightningd, script)?;
         fs::set_permissions(&lightningd, PermissionsExt::from_mode(0o755))?;
         // A file that this process has written may still be open in another thread's child, and so cannot be run.
-        ensure!(Command::new("cp").args([&lightningd, &hsmd]).status()?.success());
+        for daemon in ["lightning_hsmd", "lightning_channeld"] {
+            ensure!(Command::new("cp").args([&lightningd, &home.join(daemon)]).status()?.success());
+        }
 
         let database =
             Arc::new(Mutex::new(Database { height: cluster.chain().tip()?.height, ..Database::default() }));
@@ -95,9 +101,11 @@ impl Node {
             database,
             daemons: HashMap::new(),
             mined: Vec::new(),
+            log: Vec::new(),
             config: String::new(),
             run: None,
         };
+        node.install("v26.12.1", "newest")?;
         let bundle = format!("--dir={}", node.bundle.display());
         let config = node.command(&["setup", &bundle, &format!("--lightningd={}", lightningd.display())])?;
         fs::write(node.home.join("hsm_secret"), SECRET)?;
@@ -140,7 +148,9 @@ impl Node {
         let plugin = UnixStream::connect(self.home.join("quorumwatch/signer.sock"))?;
         plugin.set_read_timeout(Some(PATIENCE))?;
         self.run.as_mut().context("the node is not running")?.plugin = Some(BufReader::new(plugin));
-        self.hook("init", json!({ "configuration": { "rpc-file": "rpc" } }))
+        let lines = self.database.lock().later_lines.lines();
+        let options = Value::from_iter(lines.filter_map(|line| line.split_once('=')));
+        self.hook("init", json!({ "configuration": { "rpc-file": "rpc" }, "options": options }))
             .map(drop)
             .with_context(|| self.said())
     }
@@ -186,6 +196,7 @@ impl Node {
                 ensure!(reply["error"].is_null(), "{}", reply["error"]["message"]);
                 return Ok(reply["result"].take());
             }
+            self.log.push(reply["params"].take());
         }
     }
 

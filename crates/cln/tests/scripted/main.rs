@@ -1,9 +1,11 @@
 //! The real signer and a real cluster, under a script that plays Core Lightning and its peers.
 
 mod channels;
+mod close_to;
 mod crashes;
 mod database;
 mod full_disks;
+mod health;
 mod journal;
 mod life;
 mod lightningd;
@@ -11,6 +13,7 @@ mod losses;
 mod old_state;
 mod preimages;
 mod refunds;
+mod releases;
 mod restores;
 mod revoked;
 mod rpc;
@@ -32,6 +35,9 @@ enum Role {
     #[command(flatten)]
     Cluster(local_cluster::Role),
     Hsmd,
+    Channeld {
+        build: releases::Build,
+    },
 }
 
 fn trial(name: &str, scene: fn(&mut Node) -> Result<()>) -> Trial {
@@ -53,6 +59,7 @@ fn main() -> Result<()> {
     match Role::try_parse() {
         Ok(Role::Cluster(role)) => return role.play(),
         Ok(Role::Hsmd) => return wire::play_stock_hsmd(),
+        Ok(Role::Channeld { build }) => return releases::play_channeld(build),
         Err(_) => {}
     }
     let mut arguments = Arguments::from_args();
@@ -158,6 +165,22 @@ fn main() -> Result<()> {
         unguarded::a_forward_that_went_out_once_is_not_repeated_when_it_is_stale,
         unguarded::a_saved_forward_is_sent_again_in_an_outage,
         terms::a_peer_with_a_high_dust_limit_gets_no_channel_from_the_node,
+        close_to::the_tap_names_the_script_and_the_hook_does_not,
+        close_to::a_peer_without_upfront_scripts_is_funded,
+        close_to::a_refusal_names_what_would_pass,
+        close_to::a_channel_whose_ends_would_close_to_one_address_is_not_funded,
+        close_to::by_default_no_channel_closes_elsewhere,
+        close_to::each_channel_gets_a_fresh_address_and_a_failed_opening_uses_none,
+        close_to::a_new_sweep_address_forces_no_close_and_a_node_that_is_struck_off_redirects_none,
+        close_to::a_descriptor_that_cannot_serve_stops_the_start,
+        releases::a_point_release_that_passes_the_replay_resumes_a_channel,
+        releases::any_other_release_is_refused_with_its_cause,
+        releases::an_operators_profile_admits_other_bytes_and_no_other_order,
+        releases::the_older_line_is_read_and_answered_in_its_own_layout,
+        health::a_hung_node_is_reported,
+        health::a_lost_majority_is_reported,
+        health::a_declined_forward_is_reported,
+        health::the_cluster_has_a_channels_peer_and_short_id_through_updates_and_a_reorg,
         terms::the_cap_lowers_no_rate_to_under_the_floor,
         terms::a_rate_follows_a_spike_as_far_as_the_fee_limit_allows,
         terms::a_peer_can_fill_its_slots_at_the_opening_rate,

@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 use channel::{Closing, Direction, Htlc, tx};
-use quorumwatch_cln::protocol::{Reader, daemon::Init, message};
+use quorumwatch_cln::{
+    protocol::{Reader, daemon::Init, message},
+    release::profile::Profile,
+};
 
 use crate::{
     channels::{CHANNELD, htlc, with_psbt},
@@ -28,7 +31,9 @@ fn capped_per_kw(node: &mut Node, dbid: u64, sat_vb: u32) -> Result<u32> {
 
 /// Fills every slot that `channeld` knows of, at the highest rate that it can hear, and returns that in sat/vB.
 fn fill_in_a_spike(node: &mut Node, dbid: u64, slots: u16) -> Result<u32> {
-    let offers = Init::parse(&node.channeld(dbid).init).context("no first message")?.most_offers.min(slots);
+    let layout = Profile::shipped().next().context("no profile")?.layout;
+    let offers =
+        Init::parse(&node.channeld(dbid).init, layout).context("no first message")?.most_offers.min(slots);
     ensure!(offers >= 5, "the node can offer only {offers} HTLCs");
     let mut row = node.row(dbid);
     for (direction, count) in [(Direction::Received, slots), (Direction::Offered, offers)] {
@@ -130,7 +135,8 @@ pub fn a_close_that_is_refused_again_and_again_is_forced(node: &mut Node) -> Res
 
 pub fn a_peer_with_a_high_dust_limit_gets_no_channel_from_the_node(node: &mut Node) -> Result<()> {
     let [] = node.start_with()?;
-    let (_signer, mut peer) = node.openingd()?;
+    let mut openingd = node.openingd()?;
+    let peer = &mut openingd.peer;
     let accept = |sat: u64| message(33, &[&[5; 32], &sat.to_be_bytes(), b"its other terms"]);
     ensure!(peer.tell(accept(1_075))? == accept(1_075));
     let error = peer.tell(accept(1_076))?;

@@ -240,6 +240,7 @@ fn is_new(record: &Channel, fact: &Fact) -> bool {
             saved.revocations.get(revocation.number) == Some(revocation.secret)
         }
         (Fact::HeldClose(intent), _) => record.close_ever_held().is_some_and(|held| held.covers(*intent)),
+        (Fact::Label { .. }, _) => record.label().is_some_and(|kept| Fact::from(kept) >= *fact),
         (Fact::Doubt(_), _) => record.facts.binary_search(&Fact::Doubt(quorum::Doubt::Lifted)).is_ok(),
         _ => false,
     };

@@ -85,7 +85,7 @@ impl Offered {
                         .or(Err(invalid))
                 })
             }
-            // A doubt binds only the node's own channel, and a request with a replica's own is refused as it comes.
+            // A doubt or a label binds only the node's own channel, and a request with a replica's own is refused as it comes.
             _ => Ok(()),
         }
     }

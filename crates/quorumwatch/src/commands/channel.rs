@@ -3,9 +3,10 @@
 mod on_chain;
 
 use anyhow::{Context, ensure};
+use bitcoin::{Address, Network, Script};
 use channel::{Commitment, Direction};
 use client::View;
-use quorum::{ChannelBrief, HistoryReport, OnChain, Origin, Spender};
+use quorum::{ChannelBrief, HistoryReport, Label, OnChain, Origin, Spender};
 use serde::Serialize;
 
 use self::on_chain::{Chain, Transaction};
@@ -42,7 +43,7 @@ enum Action {
     },
     /// Show a channel as a majority holds it
     Show {
-        /// Its id, its funding txid:vout, or NODE.ID as alarms give it
+        /// Its id, its short id, its funding txid:vout, or NODE.ID as alarms give it
         channel: AnyNodesChannel,
     },
 }
@@ -78,6 +79,9 @@ impl Phase {
 #[derive(Serialize)]
 struct Line {
     id: String,
+    /// These two are as the node has told them, until the channel is pruned.
+    short_id: Option<String>,
+    peer: Option<String>,
     phase: Phase,
     funding: Option<String>,
     capacity_sat: u64,
@@ -96,6 +100,8 @@ struct Details {
     #[serde(flatten)]
     line: Line,
     holder_is_funder: Option<bool>,
+    /// The address that it was opened to close to.
+    close_to: Option<String>,
     past_htlcs: u64,
     max_past_htlcs: Option<u64>,
     /// Restored stores changed it before their loss was proven, so only its peer can close it.
@@ -162,7 +168,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let operator = operator.of_node(node);
             let id = match name {
                 ChannelRef::Id(id) => id,
-                ChannelRef::Funding(_) => {
+                ChannelRef::Funding(_) | ChannelRef::Short(_) => {
                     Directory::of(&all_channels(&operator).await?).find(&operator, name).await?
                 }
             };
@@ -172,7 +178,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let record = operator.view(id).await.with_context(|| format!("cannot read channel {id}"))?;
             let statuses = operator.status().await;
             let limit = history::in_force(statuses.iter().flatten()).map(|report| report.max_past_htlcs);
-            let details = Details::new(&record, on_chain, limit);
+            // Replicas do not compare labels, so only a list, which merges three, is sure to have it.
+            let listed = operator.list(id, 1).await.with_context(|| format!("cannot read channel {id}"))?;
+            let label = listed.first().filter(|brief| brief.id == id).and_then(|brief| brief.label);
+            let details = Details::new(&record, on_chain, limit, label, config.cluster.network);
             vec![if args.json { serde_json::to_string(&details)? } else { details.render() }]
         }
     };
@@ -200,6 +209,8 @@ fn list_table(lines: impl Iterator<Item = Line>) -> String {
             closed_by,
             swept,
             txid,
+            line.short_id.unwrap_or("-".to_owned()),
+            line.peer.unwrap_or("-".to_owned()),
         ]
     });
     table(
@@ -213,6 +224,8 @@ fn list_table(lines: impl Iterator<Item = Line>) -> String {
             "CLOSE",
             "SWEPT_SAT",
             "CLOSE_TXID",
+            "SHORT_ID",
+            "PEER",
         ],
         &[2, 3, 4, 5, 7],
         rows,
@@ -225,6 +238,8 @@ impl Line {
         let (phase, funding) = (Phase::of(brief), brief.funding.or(spent));
         Self {
             id: brief.id.to_string(),
+            short_id: brief.label.and_then(|label| label.short_id).map(|id| id.to_string()),
+            peer: brief.label.map(|label| hex::encode(label.peer.0)),
             phase,
             funding: funding.as_ref().map(|funding| outpoint(funding).to_string()),
             capacity_sat: funding.map_or(0, |funding| funding.value_sat),
@@ -251,7 +266,13 @@ impl CommitmentView {
 }
 
 impl Details {
-    fn new(record: &View, on_chain: OnChain, max_past_htlcs: Option<u64>) -> Self {
+    fn new(
+        record: &View,
+        on_chain: OnChain,
+        max_past_htlcs: Option<u64>,
+        label: Option<Label>,
+        network: Network,
+    ) -> Self {
         let state = record.current();
         let ours = state.and_then(|state| state.holder.as_ref());
         let ours = ours.map(|holder| CommitmentView::new("holder", &holder.commitment, record.is_outdated()));
@@ -263,6 +284,7 @@ impl Details {
         let brief = ChannelBrief {
             close: status.in_brief(),
             is_undecided: record.is_undecided,
+            label,
             ..ChannelBrief::of(record)
         };
         // Any spend freezes a channel as if for a forced close, in case a reorg undoes it.
@@ -271,6 +293,13 @@ impl Details {
         Self {
             line: Line::new(&brief),
             holder_is_funder: state.map(|state| state.params.holder_is_funder),
+            close_to: state.and_then(|state| {
+                Some(
+                    Address::from_script(Script::from_bytes(&state.params.close_script), network)
+                        .ok()?
+                        .to_string(),
+                )
+            }),
             past_htlcs: record.past_htlcs,
             max_past_htlcs,
             forked: record.is_forked(),
@@ -289,6 +318,9 @@ impl Details {
     fn render(&self) -> String {
         let line = &self.line;
         let mut lines = vec![format!("Channel   {}", line.id), format!("Phase     {}", line.phase.name())];
+        lines.extend(line.short_id.iter().map(|id| format!("Short id  {id}")));
+        lines.extend(line.peer.iter().map(|peer| format!("Peer      {peer}")));
+        lines.extend(self.close_to.iter().map(|address| format!("Close to  {address}")));
         if line.undecided {
             lines
                 .push("Undecided The update below is not known to be saved, and may yet be lost.".to_owned());

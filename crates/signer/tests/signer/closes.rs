@@ -1,9 +1,10 @@
 //! Forced and cooperative closes, checked by Bitcoin Core's script interpreter.
 
-use channel::{Closing, Step, tx};
+use bitcoin::ScriptBuf;
+use channel::{ChannelParams, ChannelState, Closing, Digest, Invalid, NodeId, Step, Update, tx};
 use quorumwatch_signer::{MAX_CLOSING_FEE_SAT, SignError};
 
-use crate::fixture::{Channel, assert_spends, sweep_script};
+use crate::fixture::{Channel, assert_spends, signers, sweep_script};
 
 fn sign(channel: &Channel, edit: impl FnOnce(&mut Closing)) -> Result<(), SignError> {
     let mut closing = channel.peer.state().closing(&sweep_script());
@@ -88,4 +89,46 @@ fn only_the_funder_pays_the_closing_fee_and_the_holder_no_more_than_the_limit() 
     let fundee = Channel::after(1, &[]);
     assert_eq!(sign(&fundee, |c| c.to_holder_sat -= 1), Err(SignError::Underpays));
     assert_eq!(sign(&fundee, |c| c.to_counterparty_sat -= 2 * limit_sat), Ok(()));
+}
+
+fn opened_to_close_to(script: &[u8], allowed: &[NodeId]) -> Channel {
+    let mut channel = Channel::unopened(0);
+    channel.peer = channel.peer.closing_to(&ScriptBuf::from(script.to_vec()));
+    channel.signers = signers(1).map(|one| one.with_close_script_nodes(allowed.iter().copied().collect()));
+    channel.save(channel.step());
+    channel
+}
+
+#[test]
+fn a_close_script_counts_only_for_its_channel_and_a_node_that_is_allowed() {
+    let (own, other) = ([&[0, 20][..], &[1; 20]].concat(), [&[0, 20][..], &[2; 20]].concat());
+    let to = |channel: &Channel, script: &[u8]| sign(channel, |c| c.holder_script = script.to_vec());
+    for allowed in [&[][..], &[NodeId::named("paris")]] {
+        let channel = opened_to_close_to(&own, allowed);
+        assert_eq!(to(&channel, &own), Err(SignError::WrongDestination));
+        assert_eq!(sign(&channel, |_| ()), Ok(()));
+    }
+    let channel = opened_to_close_to(&own, &[NodeId::FIRST]);
+    assert_eq!((to(&channel, &own), sign(&channel, |_| ())), (Ok(()), Ok(())));
+    assert_eq!(to(&channel, &other), Err(SignError::WrongDestination));
+    assert!(sign(&channel, |c| (c.holder_script, c.to_holder_sat) = (own.clone(), 1_000)).is_err());
+
+    // Anyone can spend an output with no script.
+    let channel = opened_to_close_to(&[], &[NodeId::FIRST]);
+    assert_eq!([to(&channel, &[]), to(&channel, &own)], [const { Err(SignError::WrongDestination) }; 2]);
+}
+
+#[test]
+fn a_close_script_has_a_bound_and_leaves_the_bytes_of_other_channels_alone() {
+    let opening = |length: usize| {
+        let mut channel = Channel::unopened(0);
+        channel.peer = channel.peer.closing_to(&ScriptBuf::from(vec![7; length]));
+        let update = Update::after(channel.peer.name(), None, channel.step());
+        ChannelState::apply(None, &update, Digest::NONE).map(|state| borsh::to_vec(&state.params).unwrap())
+    };
+    assert_eq!(opening(43), Err(Invalid::CloseScriptTooLong));
+    let (without, with) = (opening(0).unwrap(), opening(42).unwrap());
+    // The funding, the funder and two parties, as in release 0.6.0.
+    assert_eq!(without.len(), 42 + 1 + 2 * (5 * 33 + 2));
+    assert_eq!(borsh::from_slice::<ChannelParams>(&with).unwrap().close_script, [7; 42]);
 }

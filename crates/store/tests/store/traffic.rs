@@ -36,6 +36,7 @@ fn params(id: ChannelName) -> Arc<ChannelParams> {
         holder: party,
         counterparty: party,
         limits: None,
+        close_script: Vec::new(),
     })
 }
 

@@ -1,5 +1,6 @@
 """A payer, a router and a payee, around a cluster that has no gateway."""
 
+import json
 import os
 import shutil
 from collections.abc import Callable, Sequence
@@ -11,7 +12,7 @@ import pytest
 from faults.rig.chain import Parsed
 from faults.rig.cln.node import DELTA, FEE_MSAT, Node
 from faults.rig.cln.plugin import HOLD
-from faults.rig.cluster import SWEEP, Cluster
+from faults.rig.cluster import ALL, NODE, SWEEP, Cluster
 from faults.rig.transaction import Outpoint, Tx, decode, named, script_of, sha256
 from faults.rig.waiting import until
 
@@ -19,6 +20,16 @@ needs_lightningd = pytest.mark.skipif(not shutil.which("lightningd"), reason="li
 
 FUNDING_SAT = 5_000_000
 FINAL_BLOCKS = 26
+XPUB = "tpubD6NzVbkrYhZ4XgiXtGrdW5XDAPFCL9h7we1vwNCpn8tGbBcgfVYjXyhWo4E1xkh56hjod1RhGjxbaTLV3X4FyWuejifB9jusQ46QzG87VKp"
+CLOSE_TO = f"quorumwatch-close-to=wpkh({XPUB}/0/*)"
+
+
+def allowing_close_scripts(*nodes: str) -> Callable[[Cluster], None]:
+    def edit(cluster: Cluster) -> None:
+        for path in (cluster.bundle(replica) / "cluster.toml" for replica in ALL):
+            path.write_text(f"close_script_nodes = {json.dumps(nodes)}\n{path.read_text()}")
+
+    return edit
 
 
 class BareCluster(Cluster):
@@ -29,6 +40,9 @@ class BareCluster(Cluster):
 
     def _has_wallet(self, sat: int) -> bool:
         return bool((self.status()["chain"] or {}).get("fee_reserve_sat") == sat)
+
+    def alarms(self) -> set[str]:
+        return set(self.status()["alarms"])
 
     def heights(self) -> dict[int, int]:
         return dict(enumerate(view["chain_height"] for view in self.status()["replicas"]))
@@ -89,7 +103,7 @@ class Network:
         """The simulated chain refuses to spend the node's own change, which is taproot."""
         return named(self.chain.deposit([sat], script_of(node.rpc("newaddr", "bech32")["bech32"]))[0])
 
-    def open(self, *pairs: tuple[Node, Node]) -> list[Outpoint]:
+    def open(self, *pairs: tuple[Node, Node], **terms: object) -> list[Outpoint]:
         """Each side gets half."""
         coins = [self.coin(funder) for funder, _ in pairs]
         self.mine()
@@ -97,7 +111,12 @@ class Network:
         for (funder, other), coin in zip(pairs, coins, strict=True):
             funder.connect(other)
             made = funder.rpc(
-                "fundchannel", id=other.id, amount=FUNDING_SAT, push_msat=FUNDING_SAT * 500, utxos=[coin]
+                "fundchannel",
+                id=other.id,
+                amount=FUNDING_SAT,
+                push_msat=FUNDING_SAT * 500,
+                utxos=[coin],
+                **terms,
             )
             fundings.append((bytes.fromhex(made["txid"])[::-1], made["outnum"]))
         self.mine(6)
@@ -168,6 +187,11 @@ class Network:
             lambda: sum(len(channel["htlcs"]) for channel in self.router.channels()) == htlcs,
             "the HTLCs to end",
         )
+
+    def shown(self, channel: Parsed, node: str = NODE) -> Parsed:
+        """What `channel show` says of one of a node's channels, by its short id."""
+        done = self.cluster.command("channel", "show", channel["short_channel_id"], "--node", node, "--json")
+        return json.loads(done.stdout) if done.returncode == 0 else None
 
     def commitment_of(self, peer: Node) -> Tx:
         return decode(peer.rpc("dev-sign-last-tx", self.router.id)["tx"])

@@ -350,7 +350,7 @@ fn is_of_use(fact: &Fact, state: &ChannelState) -> bool {
         | Fact::PartlyPaid(_)
         | Fact::Ending { .. } => true,
         // No client saves one. Each record's are checked as it is written.
-        Fact::EndedOffer(_) | Fact::OutlastedWait => false,
+        Fact::EndedOffer(_) | Fact::OutlastedWait | Fact::Label { .. } => false,
         Fact::Preimage(preimage) => {
             let hash = preimage.hash();
             state.live_htlcs().any(|htlc| htlc.payment_hash == hash)

@@ -99,6 +99,7 @@ impl Oracle {
                     | Fact::PartlyPaid(_)
                     | Fact::Ending { .. }
                     | Fact::OutlastedWait
+                    | Fact::Label { .. }
                     | Fact::EndedOffer(_) => {}
                     Fact::Revocation(revocation) => {
                         _ = self.shown_revocations.insert((*channel, revocation.number))

@@ -162,7 +162,7 @@ fn added_nodes(remains: &Remains, named: &[NodeName], homes: &[PathBuf]) -> anyh
 fn read_ids(path: &Path) -> anyhow::Result<Vec<ChannelName>> {
     let id = |(line, name)| match name {
         ChannelRef::Id(id) => Ok(NodeId::FIRST.channel(id)),
-        ChannelRef::Funding(_) => {
+        ChannelRef::Funding(_) | ChannelRef::Short(_) => {
             bail!("{}: line {line}: only a channel's id gives its key", path.display())
         }
     };

@@ -33,6 +33,8 @@ pub struct NodeView {
     pub is_backup_failing: bool,
     /// Its writer shows a revoked certificate, and no other is connected.
     pub is_revoked: bool,
+    pub is_hung: bool,
+    pub is_declining: bool,
     #[serde(skip)]
     contacts: BTreeMap<u8, NodeContact>,
 }
@@ -81,6 +83,8 @@ impl NodeView {
             is_locked_out: all().any(|report| report.troubles.contains(&Trouble::LockedOut)),
             is_backup_failing: all().any(|report| report.troubles.contains(&Trouble::BackupFailing)),
             is_revoked: all().any(|report| report.troubles.contains(&Trouble::Revoked)),
+            is_hung: all().any(|report| report.troubles.contains(&Trouble::Hung)),
+            is_declining: all().any(|report| report.troubles.contains(&Trouble::Declining)),
             contacts: reports.iter().map(|(replica, report)| (*replica, report.contact)).collect(),
         }
     }
@@ -120,6 +124,14 @@ impl NodeView {
                 format!(
                     "The writer of {name:?} shows a revoked certificate. Give its host the new identity.pem."
                 ),
+            ),
+            (
+                self.is_hung,
+                format!("The node {name:?} is hung: its connector runs, and gets no answer from it."),
+            ),
+            (
+                self.is_declining,
+                format!("The node {name:?} is declining forwards or payments. Its log has the cause."),
             ),
         ];
         texts.into_iter().filter_map(|(holds, text)| holds.then_some(text))
@@ -175,6 +187,7 @@ pub fn render<'a>(nodes: impl Iterator<Item = &'a NodeView>) -> String {
         let reaches = match node.reaches.as_slice() {
             _ if node.is_removed => "removed".to_owned(),
             [] => "none".to_owned(),
+            _ if node.is_hung => "hung".to_owned(),
             some => Vec::from_iter(some.iter().map(u8::to_string)).join(" "),
         };
         let since = node
