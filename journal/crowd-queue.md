@@ -66,6 +66,21 @@ A window four times as wide saved 2,443 a second in `overload` against 1,760, on
 One busy writer took turns with the build before, three times, on 16 cores of a starved host. It saved at most 9,368, 10,566 and 14,557 a second, against 10,245, 12,288 and 9,070. Its p99 at 3,000 was 19.5, 14.5 and 5.7 ms, against 9.6, 12.6 and 32.4. That shows no difference, and would hide a small one.
 On that host `share` filled the replicas' two cores at 4,946 a second, with a p99 of 2 s, and `hosts` was in overload throughout, with waits of up to 23 s. Both kept every promise. **So no target for waits is shown to be met.**
 
+## A round that takes seconds
+
+With 600 nodes, and all processes on two cores, we played a surge, a partition and a pause of three replicas. Every writer that had saved nothing for 4 s printed what it knew.
+
+| seen | cause | rule now |
+| --- | --- | --- |
+| Connections stayed down for 20 to 30 s, while the handshakes' threads were mostly idle | A handshake crosses several busy threads, passed its 2 s, and began again | It has 10 s once both ends have spoken |
+| Up to 30 refusals for one stalled node | A round of the fair queue took over 2 s, so a node's only job was stale, and began again at the back of another queue | A node's last four jobs have 10 s |
+| Duties repeated, and updates that ended as unknown | Queues of 1 to 5 s were believed as 1 s | Up to 5 s is believed. A replica that stops is missed when its connection closes |
+| Ten pongs a second for one update | A replica was pinged again while its last ping stood in its queue | The next ping waits for the queue, up to 800 ms |
+
+The longest gap of a node was 28 and 61 s before, and 12 s with all four, which were not timed apart. The backlog was gone after 56 s, against 65 and 97.
+On the virtual clock, with a round of 3 s, the last two cut the duties for an update from 1.49 to 1.07, and the pings only from 7.1 to 6.6 a second.
+We had guessed the second and third causes, and not the first, which did the most harm.
+
 ## What is left
 
 The reading thread takes a third of a full core, and the pings of 1,000 idle nodes about a tenth. A restart costs a replica over 1 ms for each node, before its channels are read again. So on one core, 1,000 nodes cannot all be back within a second.

@@ -3,7 +3,7 @@
 - State: seen
 - Harm: stops
 - Found by: a check of [unreleased work](../unreleased-work.md), which shares this code
-- Test: none yet for what is left. It takes 600 nodes, with the replicas and the player on two busy cores
+- Test: `overload::a_round_of_the_nodes_that_takes_seconds_brings_few_repeats` and `a_writers_handshake_that_has_begun_outlasts_a_silence`. What is left takes 600 nodes, with the replicas and the player on two cores
 
 **How it showed.** One node saved nothing for 98 s, and another for 57 s. Nothing was lost. With 4.5 cores the longest gap was 4.6 s.
 
@@ -13,5 +13,7 @@ Repeats, pings and windows were also limited only for each writer, so a thousand
 
 **Mended so far.** The look at the certificate files has a task of its own, and writers go by the queue that each answer reports. See [the crowd's queue](../crowd-queue.md).
 
-**What is left.** With 600 nodes on two crowded cores, single nodes saved nothing for 8 to 10 s, after a surge, a heal and a resume. Before the mend, the same scene had gaps of 21 to 56 s, a median wait of 92 s and a freeze of 66 s. With 200 nodes it now keeps every promise.
-The cause is not traced. A writer believes no queue over 1 s, and a replica refuses a job after 2 s, so one update from each node may be more than both allow.
+Three more causes showed when each stalled writer printed what it knew, and all three are mended. See [a round that takes seconds](../crowd-queue.md#a-round-that-takes-seconds).
+
+**What is left.** With 600 nodes and all processes on two cores, the longest gap fell from 28 and 61 s to 12 s, in single runs. It now comes only after a heal or a resume, when 1,200 or 1,800 handshakes fall due together and the whole cell saves next to nothing for about 4 s.
+Workers then give way to the reading thread at a low priority, and on shared cores they lose to the player too. A writer also cannot see its own reader's lateness, and takes it for a replica's silence.

@@ -8,8 +8,8 @@ pub const PING_EVERY: Duration = Duration::from_millis(50);
 /// A replica that has missed two pings is not waited for.
 pub const QUIET: Duration = Duration::from_millis(120);
 const SILENT_AFTER: Duration = Duration::from_millis(500);
-/// No longer queue is believed, so that a replica which stops in overload is soon missed too.
-const LONGEST_QUEUE: Duration = Duration::from_secs(1);
+/// Half the time that a call may take. A replica that stops in overload is missed sooner, since its connection closes.
+const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 
 pub struct Liveness {
     /// Only answers count: hearing a replica's requests does not show that it hears ours.

@@ -41,6 +41,10 @@ impl<T> FairQueue<T> {
         self.len
     }
 
+    pub fn len_of(&self, node: NodeId) -> usize {
+        self.lines.get(&node).map_or(0, Line::len)
+    }
+
     /// `goes_ahead` puts it before that node's other items, and before nobody else's.
     pub fn push(&mut self, node: NodeId, goes_ahead: bool, cost: usize, item: T) {
         let line = self.lines.entry(node).or_insert_with(|| Line { items: Default::default(), credit: 0 });

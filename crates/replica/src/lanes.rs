@@ -32,6 +32,11 @@ const MAX_HELD_ANSWERS: usize = 8;
 const MAX_WAKING: usize = 2;
 /// A job that has waited this long is refused, so a replica that wakes from a pause skips its backlog.
 const STALE_AFTER: Duration = Duration::from_secs(2);
+/// So many of a node's jobs are no backlog: an update's two, and its facts. If they were refused for the length of the
+/// round, the node would begin again at the back of another, and an unlucky one would never be served.
+const FEW_JOBS: usize = 4;
+/// By then the writer has given up.
+const FEW_STALE_AFTER: Duration = Duration::from_secs(10);
 /// A job that took longer met a pause of the process, which says nothing of the next ones.
 const LONGEST_RUN: Duration = Duration::from_millis(50);
 
@@ -129,6 +134,12 @@ struct Queues {
 }
 
 impl Queues {
+    /// For a job that has just been taken out.
+    fn is_stale(&self, queued: Instant, job: &Job) -> bool {
+        let is_among_few = job.is_for_update() && self.of_nodes.len_of(job.node()) < FEW_JOBS;
+        queued.elapsed() >= if is_among_few { FEW_STALE_AFTER } else { STALE_AFTER }
+    }
+
     /// A worker to wake, if more jobs wait than workers are on their way.
     fn next_to_wake(&mut self) -> Option<Thread> {
         let waiting = self.first.len() + self.of_nodes.len();
@@ -195,7 +206,7 @@ impl Lane {
             let next = in_turn.or_else(|| queues.first.pop_front()).or_else(|| queues.of_nodes.pop());
             self.note_length(queues);
             match next {
-                Some((queued, job)) if queued.elapsed() < STALE_AFTER => {
+                Some((queued, job)) if !queues.is_stale(queued, &job) => {
                     queues.running.push(job.request());
                     let helpers = [(); MAX_WAKING].map(|()| queues.next_to_wake());
                     drop(guard);
@@ -363,12 +374,26 @@ mod tests {
     #[test]
     fn a_job_that_has_waited_too_long_is_refused() {
         let (lane, mut sent) = (Lane::new(50, 0), Vec::new());
-        let stale = (Instant::now() - STALE_AFTER, job(Address::Client(1), light()));
+        let stale = (Instant::now() - FEW_STALE_AFTER, job(Address::Client(1), light()));
         lane.queues.lock().as_mut().unwrap().of_nodes.push(NodeId::FIRST, false, 1, stale);
         lane.push(job(Address::Client(2), light()));
         assert_eq!(lane.pop(|answers| sent.extend(answers)).unwrap().1.asker(), Address::Client(2));
         let [Action::Send(Address::Client(1), Message { body, .. })] = &sent[..] else { panic!("no answer") };
         assert!(matches!(body, Body::Answer(quorum::Answer::Refused(Refusal::Overloaded))));
+    }
+
+    #[test]
+    fn a_long_round_costs_a_node_its_backlog_but_not_its_last_few_jobs() {
+        let (lane, mut refused) = (Lane::new(50, 0), 0);
+        for _ in 0..10 {
+            let old = (Instant::now() - STALE_AFTER, job(Address::Client(1), light()));
+            lane.queues.lock().as_mut().unwrap().of_nodes.push(NodeId::FIRST, false, 1, old);
+        }
+        lane.push(job_of(Some(NodeId(2)), Address::Client(2), light()));
+        let first = lane.pop(|answers| refused += answers.len()).unwrap().1.node();
+        let second = lane.pop(|answers| refused += answers.len()).unwrap().1.node();
+        assert!([first, second].contains(&NodeId::FIRST));
+        assert_eq!(refused, 10 - FEW_JOBS);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The first words of a connection, at both its ends.
 
-use std::{io, panic::resume_unwind, sync::Arc};
+use std::{io, panic::resume_unwind, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorum::{Claim, Greeting, Placement};
@@ -11,7 +11,7 @@ use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::{OnceCell, OwnedSemaphorePermit},
     task::JoinSet,
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tracing::{debug, warn};
@@ -24,6 +24,8 @@ use crate::{
 
 /// Callers that have not yet shown a certificate. All nodes may dial at once, and must not push each other out.
 const MAX_HANDSHAKES: usize = crate::MAX_NODES + 24;
+/// Once the other end has spoken. If a crowd's handshakes all began again for being slow, none would ever end.
+const SLOW_HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// A caller's first byte, if it is the node's writer, or a successor that wants to copy. Any other sends 0.
 pub(crate) const TO_WRITE: u8 = 1;
 pub(crate) const TO_COPY: u8 = 3;
@@ -129,8 +131,9 @@ impl Call {
         if self.is_by_replica() {
             opening.extend(encode_revoked(&self.directory.revocations().all())?);
         }
+        let connecting = timeout(SILENCE_LIMIT, connector.connect(name, socket));
+        let mut stream = connecting.await.map_err(|_| LinkError::Silent)??;
         let handshake = async {
-            let mut stream = connector.connect(name, socket).await?;
             stream.write_all(&opening).await?;
             stream.flush().await?;
             match stream.read_u8().await? {
@@ -146,7 +149,8 @@ impl Call {
             }
             Ok(Welcome { stream, settings, greeting: theirs, revoked })
         };
-        timeout(SILENCE_LIMIT, handshake).await.map_err(|_| LinkError::Silent)?
+        let limit = if wish == TO_WRITE { SLOW_HANDSHAKE_LIMIT } else { SILENCE_LIMIT };
+        timeout(limit, handshake).await.map_err(|_| LinkError::Silent)?
     }
 }
 
@@ -202,8 +206,13 @@ pub async fn accept<F>(
     listen(listener, MAX_HANDSHAKES, move |socket, from, newcomer| {
         let (door, serve) = (door.clone(), serve.clone());
         async move {
-            let admitted = timeout(SILENCE_LIMIT, door.admit(socket, newcomer)).await;
-            match admitted.unwrap_or(Err(LinkError::Silent)) {
+            let newcomer = Arc::new(newcomer);
+            let admitted = tokio::select! {
+                biased;
+                admitted = door.admit(socket, newcomer.clone()) => admitted,
+                () = outwait(newcomer) => Err(LinkError::Silent),
+            };
+            match admitted {
                 Ok((connection, _)) if connection.purpose() == Purpose::Writer => {
                     run_on(&door.writers, serve(connection)).await;
                 }
@@ -215,6 +224,13 @@ pub async fn accept<F>(
         }
     })
     .await;
+}
+
+async fn outwait(newcomer: Arc<Newcomer>) {
+    sleep(SILENCE_LIMIT).await;
+    if newcomer.is_speaking() {
+        sleep(SLOW_HANDSHAKE_LIMIT - SILENCE_LIMIT).await;
+    }
 }
 
 /// A handshake computes for about as long as an update waits, so it has a thread of its own. Its socket stays with the
@@ -252,9 +268,8 @@ impl Door {
     async fn admit(
         &self,
         socket: TcpStream,
-        newcomer: Newcomer,
+        newcomer: Arc<Newcomer>,
     ) -> Result<(Connection, Option<OwnedSemaphorePermit>), LinkError> {
-        let newcomer = Arc::new(newcomer);
         let (credentials, caller) = (self.credentials.clone(), newcomer.clone());
         let mut stream = aside(async move { credentials.accept_tls(socket, ALPN, &caller).await }).await?;
         let (peer, _) = self.credentials.peer_of(stream.get_ref().1)?;

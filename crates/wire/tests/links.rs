@@ -124,6 +124,28 @@ async fn a_silent_connection_is_dropped() {
 }
 
 #[tokio::test]
+async fn a_writers_handshake_that_has_begun_outlasts_a_silence() {
+    let dir = provisioned();
+    let server = echo_server(&dir.path().join("replica0")).await;
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = relay.local_addr().unwrap().into();
+    tokio::spawn(async move {
+        let (mut from_caller, mut to_caller) = relay.accept().await.unwrap().0.into_split();
+        let (mut from_server, mut to_server) =
+            tokio::net::TcpStream::connect(server.as_str()).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_caller).await });
+        let mut header = [0; 5];
+        from_caller.read_exact(&mut header).await.unwrap();
+        let hello = (&mut from_caller).take(u16::from_be_bytes([header[3], header[4]]).into());
+        tokio::io::copy(&mut AsyncReadExt::chain(&header[..], hello), &mut to_server).await.unwrap();
+        tokio::time::sleep(SILENCE_LIMIT * 5 / 4).await;
+        tokio::io::copy(&mut from_caller, &mut to_server).await
+    });
+    let node = Credentials::load(&dir.path().join("node")).unwrap();
+    Dialer::new(node, 0, address).to_write(true).dial().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_dialer_accepts_only_the_replica_it_meant() {
     let dir = provisioned();
     for impostor in ["replica1", "node"] {

@@ -236,8 +236,9 @@ impl Lanes {
         };
         let due: ReplicaSet = of.iter().filter(is_due).collect();
         if self.epoch.is_some() && !due.is_empty() {
-            due.iter()
-                .for_each(|one| self.find_unsettled_at[usize::from(one)] = link.now + FIND_UNSETTLED_EVERY);
+            // Behind a long queue, most tails only wait for receipts that are on their way.
+            let next = link.now + FIND_UNSETTLED_EVERY + link.peers.usual_queue() * 2;
+            due.iter().for_each(|one| self.find_unsettled_at[usize::from(one)] = next);
             link.send(due, 0, Request::Unsettled);
         }
     }
