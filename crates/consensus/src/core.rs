@@ -405,14 +405,18 @@ impl Core {
 
     /// Answers once everything written so far is flushed.
     pub fn answer(&mut self, reply: ReplyTo, answer: Answer) {
-        let (to, message) = reply.with(answer);
-        self.effects.after_flush.push(Action::Send(to, message));
+        if reply.is_awaited() {
+            let (to, message) = reply.with(answer);
+            self.effects.after_flush.push(Action::Send(to, message));
+        }
     }
 
     /// For an answer that promises nothing.
     pub fn answer_now(&mut self, reply: ReplyTo, answer: Answer) {
-        let (to, message) = reply.with(answer);
-        self.effects.now.push(Action::Send(to, message));
+        if reply.is_awaited() {
+            let (to, message) = reply.with(answer);
+            self.effects.now.push(Action::Send(to, message));
+        }
     }
 
     /// Runs work whose answer may go out only once everything written so far is flushed.

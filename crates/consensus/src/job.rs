@@ -43,6 +43,10 @@ pub(crate) struct ReplyTo {
 }
 
 impl ReplyTo {
+    pub fn is_awaited(&self) -> bool {
+        self.is_for_peer || self.id != quorum::UNANSWERED
+    }
+
     pub fn with(self, answer: Answer) -> (Address, Message) {
         let head = Head {
             birth: self.birth,
@@ -308,6 +312,7 @@ impl Job {
             }
             Work::Sign(state) => answer_or_refusal(signer.lock_signatures(&state).map(Answer::Signed)),
             Work::CheckFacts(mut offered) => {
+                offered.iter_mut().for_each(|set| set.make_voucher(signer));
                 offered.iter_mut().for_each(Offered::check);
                 return (None, Some(Outcome(Finding::Facts(offered))));
             }

@@ -62,6 +62,10 @@ impl Liveness {
         self.set_queue(replica, Duration::ZERO);
     }
 
+    pub fn is_closed(&self, replica: u8) -> bool {
+        self.closed.contains(replica)
+    }
+
     pub fn set_queue(&mut self, replica: u8, queue: Duration) {
         self.queues[usize::from(replica)] = queue.min(LONGEST_QUEUE);
     }

@@ -317,8 +317,8 @@ pub enum Answer {
     Accepted(Share) = 15,
     Checked(LockedRelease) = 16,
     Signed(LockedSignatures) = 17,
-    /// With a standing if they hold a preimage.
-    FactsSaved(Option<Standing>) = 18,
+    /// With a standing if they hold a preimage, and a voucher if they are one revocation that was news.
+    FactsSaved(Option<Standing>, Option<Voucher>) = 18,
     /// Goes just before the answer to a preimage.
     SharedWith(Receivers) = 90,
 
@@ -473,6 +473,9 @@ pub struct Advice {
     /// Some of the channels whose funding output has another script or value. That holds for as long as it runs.
     pub misfunded: Vec<ChannelName>,
 }
+
+/// The id of a request that three other replicas have confirmed already. It is carried out, and gets no answer.
+pub const UNANSWERED: u64 = u64::MAX;
 
 /// What a writer needs to know to share a replica with others.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -7,6 +7,9 @@ use quorum::{Answer, MAJORITY, Poll, Refusal, ReplicaSet, Request, Time, Vector,
 
 use super::{GIVE_UP, link::Link, receivers::Named};
 
+/// If a call with a majority lasts this long, one of its answers may be of no use.
+const ASK_THE_SPARED_AFTER: Duration = Duration::from_secs(2);
+
 pub(super) struct Call {
     pub request: Request,
     pub poll: Poll<Answer>,
@@ -16,6 +19,8 @@ pub(super) struct Call {
     not_ready: ReplicaSet,
     /// Those who have said nothing since they were last asked.
     awaited: ReplicaSet,
+    /// Those who are asked only if the others are late, or one of them does not say yes.
+    spared: ReplicaSet,
     /// Only a preimage's call has any.
     receivers: Option<Box<Named>>,
     started: Time,
@@ -29,7 +34,7 @@ pub(super) enum Ending {
 
 impl Call {
     pub fn new(link: &Link, request: Request) -> Self {
-        let (refusals, sealed_at, not_ready, awaited, receivers) = Default::default();
+        let (refusals, sealed_at, not_ready, awaited, spared, receivers) = Default::default();
         Self {
             request,
             poll: Poll::new(link.vector),
@@ -37,6 +42,7 @@ impl Call {
             sealed_at,
             not_ready,
             awaited,
+            spared,
             receivers,
             started: link.now,
         }
@@ -45,6 +51,39 @@ impl Call {
     /// For a later part of an operation, which has only the time that is left.
     pub fn since(self, started: Time) -> Self {
         Self { started, ..self }
+    }
+
+    /// In a busy cell only three are asked at first, and the `needed` among them.
+    pub fn ask_few(&mut self, link: &Link, needed: ReplicaSet) {
+        if !self.has_asked() && self.spared.is_empty() {
+            self.spared = link.spare_beside(needed);
+            self.spared.iter().for_each(|one| self.poll.ask_at(one, link.now + link.patience_with_three()));
+        }
+    }
+
+    fn unasked(&self) -> ReplicaSet {
+        self.spared.iter().filter(|one| !self.poll.was_asked(*one)).collect()
+    }
+
+    /// For a call that has just got its majority.
+    pub fn tell_the_spared(&mut self, link: &mut Link) {
+        let (unasked, spared) = (self.unasked(), std::mem::take(&mut self.spared));
+        let silent: ReplicaSet = replicas().filter(|one| self.poll.next_due(*one).is_some()).collect();
+        for replica in silent.iter().filter(|_| !spared.is_empty()) {
+            if unasked.contains(replica) {
+                self.poll.ask_at(replica, link.now + ASK_THE_SPARED_AFTER);
+                link.peers.excuse(replica, link.now);
+            } else if !spared.contains(replica) {
+                link.form.late.insert(replica);
+            }
+        }
+        link.tell_later(unasked, self.started, &self.request);
+    }
+
+    /// To be called after each new yes.
+    pub fn note_form(&self, link: &mut Link, from: u8) {
+        let place = self.poll.answers().count().saturating_sub(1);
+        link.form.note(from, place, self.age(link));
     }
 
     pub fn has_asked(&self) -> bool {
@@ -154,6 +193,13 @@ impl Call {
 
     /// The replicas to send the request to now. A silent one gets nothing, so it wakes to little backlog.
     pub fn take_due(&mut self, link: &Link) -> ReplicaSet {
+        let lets_down = |one: u8| {
+            let is_coming = self.awaited.contains(one) && !link.peers.is_closed(one);
+            self.poll.was_asked(one) && self.poll.next_due(one).is_some() && !is_coming
+        };
+        if !self.spared.is_empty() && replicas().any(lets_down) {
+            self.unasked().iter().for_each(|replica| self.poll.ask_again(replica));
+        }
         let mut due = ReplicaSet::default();
         for replica in replicas() {
             if self.due_at(link, replica).is_some_and(|at| at <= link.now)

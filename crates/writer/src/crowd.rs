@@ -64,7 +64,11 @@ impl Writer {
     /// takes no round trip for a voucher.
     pub(super) fn hold(&self) -> Option<Duration> {
         let shares_packets = self.updates.is_brisk(self.link.now) || self.is_in_crowd();
-        shares_packets.then(|| LONGEST_HOLD.max(self.pause_for_crowd() * 3))
+        let hold = LONGEST_HOLD.max(self.pause_for_crowd() * 3);
+        if quorum::trial::on(2) && self.link.is_thrifty() && !self.updates.is_brisk(self.link.now) {
+            return (self.is_in_crowd() && 2 * SPARSE_GAP - self.crowd.density < hold).then_some(hold);
+        }
+        shares_packets.then_some(hold)
     }
 
     /// Whether a stream that falls silent is worth probing within milliseconds. In a crowd the probes would outnumber
@@ -72,6 +76,6 @@ impl Writer {
     pub fn needs_every_stream(&self) -> bool {
         let (peers, now) = (&self.link.peers, self.link.now);
         let answering = replicas().filter(|one| peers.takes_updates(*one, now) && !peers.is_quiet(*one, now));
-        !self.is_in_crowd() || answering.count() <= MAJORITY
+        !(self.is_in_crowd() || quorum::trial::on(32) && self.link.is_thrifty()) || answering.count() <= MAJORITY
     }
 }

@@ -131,7 +131,7 @@ impl Errands {
             Answer::Claims(page) => Ok(Reply::Claims(page)),
             Answer::Stories(page) => Ok(Reply::Stories(page)),
             Answer::Lineage(lineage) => Ok(Reply::Lineage(lineage)),
-            Answer::FactsSaved(_) => Ok(Reply::Confirmed),
+            Answer::FactsSaved(..) => Ok(Reply::Confirmed),
             Answer::SharedWith(_) => return,
             Answer::Sealed => Err(Error::Closing),
             Answer::Refused(refusal) if !matches!(refusal, Refusal::NoMajority | Refusal::Overloaded) => {

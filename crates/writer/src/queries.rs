@@ -7,7 +7,7 @@ use std::{
 };
 
 use channel::{ChannelName, Invalid, Revocation, Step};
-use quorum::{Answer, Epoch, FactSet, MAX_FACTS, Proof, Refusal, Request, Time, Vector};
+use quorum::{Answer, Epoch, FactSet, MAX_FACTS, Proof, Refusal, ReplicaSet, Request, Time, Vector};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -142,7 +142,14 @@ impl Queries {
             self.vouching.push(link, ticket, set, hold);
             return Ok(());
         }
-        self.submit(link, ticket, set.channel, Request::Facts(set))
+        let (channel, is_lone) = (set.channel, vouching::lone_secret(&set).is_some());
+        let mut call = Call::new(link, Request::Facts(set));
+        self.admit(link, channel, &call.request)?;
+        if is_lone && quorum::trial::on(2) {
+            call.ask_few(link, ReplicaSet::default());
+        }
+        self.start(link, Query::new(ticket, channel, call));
+        Ok(())
     }
 
     pub fn hear_vouchers(&mut self, link: &mut Link, id: u64, from: u8, answer: Answer) {
@@ -254,7 +261,11 @@ impl Queries {
                     let query = Query { call, ..*entry.remove() };
                     return self.start(link, query);
                 }
-                _ => Ok(Reply::FactsSaved),
+                _ => {
+                    vouching::pass_on_voucher(call);
+                    call.tell_the_spared(link);
+                    Ok(Reply::FactsSaved)
+                }
             },
             (Some(Ending::Agreed), Request::Prove(_)) => proofs::conclude(link, call),
             (Some(Ending::Agreed), Request::Promise(epoch)) if *epoch == Epoch::default() => {
@@ -356,7 +367,7 @@ fn send_one_by_one(link: &mut Link, set: &FactSet) -> bool {
 fn least_saved(call: &Call) -> Option<u64> {
     let standings = || {
         call.poll.answers().filter_map(|(_, answer)| match answer {
-            Answer::FactsSaved(standing) => *standing,
+            Answer::FactsSaved(standing, _) => *standing,
             _ => None,
         })
     };

@@ -79,10 +79,15 @@ impl Save {
                 self.invalid = Some(refusal)
             }
             answer => {
+                let is_news = *vector == link.vector && self.call.poll.next_due(from).is_some();
                 if !self.call.hear(link, from, vector, answer) {
                     self.duties.iter_mut().flatten().for_each(|(_, duty)| duty.declined(link, from));
-                } else if !had_shares && self.call.poll.has_majority() {
-                    link.stages.note(Stage::Shares, self.call.age(link));
+                } else if !had_shares && is_news {
+                    self.call.note_form(link, from);
+                    if self.call.poll.has_majority() {
+                        link.stages.note(Stage::Shares, self.call.age(link));
+                        self.call.tell_the_spared(link);
+                    }
                 }
             }
         }
@@ -161,13 +166,20 @@ impl Save {
     }
 
     fn ask(&mut self, link: &mut Link, times: &mut DutyTimes, id: u64) {
+        let mut assigned = [ReplicaSet::default(); 2];
+        for (new, (_, duty)) in assigned.iter_mut().zip(self.duties.iter_mut().flatten()) {
+            *new = duty.assign(link, times);
+        }
+        if quorum::trial::on(4) && !self.proposal.is_trial {
+            self.call.ask_few(link, assigned.iter().flat_map(|new| new.iter()).collect());
+        }
         let (due, lacking) = (self.call.take_due(link), self.lacking());
         let mut asked = [None::<Duties>; REPLICAS];
         due.iter()
             .filter(|_| !self.proposal.is_trial)
             .for_each(|replica| asked[usize::from(replica)] = Some(Duties::default()));
-        for (parts, duty) in self.duties.iter_mut().flatten() {
-            let (new, parts) = (duty.assign(link, times), parts.among(lacking));
+        for (new, (parts, duty)) in assigned.into_iter().zip(self.duties.iter_mut().flatten()) {
+            let parts = parts.among(lacking);
             // A replica that is sent the update again is reminded of its duty too.
             for holder in duty.holders.iter().filter(|one| new.contains(*one) || due.contains(*one)) {
                 let Duties { check, sign } = asked[usize::from(holder)].unwrap_or_default();

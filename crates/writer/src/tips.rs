@@ -146,7 +146,10 @@ impl Tips {
             }
         }
         for some in receipts.chunks(quorum::MAX_RECEIPTS) {
-            link.tell_the_live(Request::Settle(some.to_vec()));
+            match link.is_thrifty() && quorum::trial::on(2) {
+                true => link.tell_later(quorum::ReplicaSet::ALL, link.now, &Request::Settle(some.to_vec())),
+                false => link.tell_the_live(Request::Settle(some.to_vec())),
+            }
         }
     }
 }

@@ -9,6 +9,7 @@ use quorum::{Answer, Fact, FactSet, HEAVY_SIGNATURES, ReplicaSet, Request, Time}
 
 use super::{
     Ticket,
+    call::Call,
     duties::{Duty, DutyTimes},
     link::Link,
     tracker::Owner,
@@ -36,6 +37,16 @@ pub(super) struct Vouching {
 /// The secret of a set that is one revocation. A payment may be waiting for any other set.
 pub(super) fn lone_secret(set: &FactSet) -> Option<Secret> {
     if let [Fact::Revocation(revocation)] = set.facts[..] { Some(revocation.secret) } else { None }
+}
+
+/// Those who have saved a revocation vouch for it to those who have yet to get it.
+pub(super) fn pass_on_voucher(call: &mut Call) {
+    if let Request::Facts(set) = &mut call.request {
+        set.voucher = call.poll.answers().find_map(|(_, answer)| match answer {
+            Answer::FactsSaved(_, voucher) => *voucher,
+            _ => None,
+        });
+    }
 }
 
 impl Vouching {

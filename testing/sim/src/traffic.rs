@@ -50,7 +50,7 @@ impl Kind {
             Answer(A::Accepted(_) | A::ValuesSaved) => Self::Share,
             Answer(A::Checked(_) | A::Signed(_)) => Self::Duty,
             Request(R::Settle(_) | R::Withdraw(_) | R::Unsettled) | Answer(A::Unsettled(_)) => Self::Settle,
-            Request(R::Facts(_)) | Answer(A::FactsSaved(_) | A::SharedWith(_)) => Self::Facts,
+            Request(R::Facts(_)) | Answer(A::FactsSaved(..) | A::SharedWith(_)) => Self::Facts,
             Request(R::Close { .. }) | Answer(A::Frozen { .. }) => Self::Close,
             Request(R::Look { .. }) => Self::Look,
             Answer(A::Record { .. }) => Self::Record,

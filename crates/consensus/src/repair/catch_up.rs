@@ -107,7 +107,7 @@ impl Replica {
 
     /// How long a node's request waits to be read, with so many sockets to go round.
     pub fn set_reading_wait(&mut self, wait: Duration) {
-        self.catch_up.reading_wait = wait.min(LONGEST_BACKLOG);
+        self.catch_up.reading_wait = wait.min(LONGEST_BACKLOG) + Duration::from_millis(if quorum::trial::on(64) { 20 } else { 0 });
     }
 }
 

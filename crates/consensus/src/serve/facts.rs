@@ -99,7 +99,7 @@ impl Incoming {
         self.begin_check(core);
         self.htlcs_searched = 0;
         if mem::take(&mut self.is_urgent)
-            || !self.updates.is_brisk(core.now)
+            || !self.updates.is_brisk(core.now) && self.checked.iter().any(|offered| offered.reply.is_awaited())
             || core.effects.writes.iter().any(|write| write.change.needs_flush())
         {
             self.write(core);
@@ -178,39 +178,32 @@ fn screen(core: &Core, reply: ReplyTo, set: FactSet) -> Offered {
     let FactSet { channel, mut facts, voucher, .. } = set;
     facts.retain(|fact| is_new(&record, fact));
     let record = reserve::with_unstored(core, record);
-    let passes_by_voucher = |fact: &Fact| match (fact, &record.saved, &voucher) {
-        (Fact::Revocation(revocation), Some(saved), Some(voucher)) => {
-            let is_its_point = |point: &_| core.signer.is_vouched_for(&revocation.secret, point, voucher);
-            saved.check_revocation_by(revocation, is_its_point).is_ok()
-        }
-        (Fact::Revocation(_), ..) => false,
-        _ => true,
-    };
-    let is_vouched_for = facts.iter().all(passes_by_voucher);
     let is_known = record.states().next().is_some() || record.pruned;
     let facts = if is_known { Ok(facts) } else { Err(Invalid::UnknownChannel) };
-    Offered {
+    let mut offered = Offered {
         reply,
         channel,
         trusted,
         against: Some(record),
-        is_vouched_for,
+        voucher: None,
         facts,
         rescued: Vec::new(),
         standing,
         shown,
-    }
+    };
+    voucher.into_iter().for_each(|voucher| offered.try_voucher(&core.signer, voucher));
+    offered
 }
 
 /// Answers, once the good facts are written.
-fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing, .. }: Offered) {
+fn conclude(core: &mut Core, Offered { reply, channel, trusted, facts, standing, voucher, .. }: Offered) {
     if facts.is_err() {
         // This replica may just be behind, which is why a writer needs three refusals.
         let known = reserve::with_unstored(core, core.record(channel));
         core.lacking.push((None, Want::reaching(channel, known.saved_count() + 1)));
     }
     match &facts {
-        Ok(_) if trusted => core.answer(reply, Answer::FactsSaved(standing)),
+        Ok(_) if trusted => core.answer(reply, Answer::FactsSaved(standing, voucher)),
         // The stores that were lost may hold what it is for, so the node must keep it and send it again.
         Err(Invalid::UnknownPaymentHash | Invalid::UnknownCommitment | Invalid::UnknownChannel)
             if trusted && suspicions::holds_updates(core, channel) =>

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use channel::{ChannelName, ChannelState, Invalid};
+use channel::{ChannelName, ChannelState, Invalid, Revocation};
 use quorum::{Channel, Fact, Standing};
+use signer::{Signer, Voucher};
 
 use crate::job::ReplyTo;
 
@@ -18,8 +19,8 @@ pub(crate) struct Offered {
     pub trusted: bool,
     /// The record to check them against, until they are checked.
     pub against: Option<Arc<Channel>>,
-    /// Whether every revocation has passed already, by a voucher.
-    pub is_vouched_for: bool,
+    /// The one by which its only revocation has passed already.
+    pub voucher: Option<Voucher>,
     pub facts: Result<Vec<Fact>, Invalid>,
     /// The true preimages of a set that is refused for another fact. They are kept all the same.
     pub rescued: Vec<Fact>,
@@ -43,7 +44,31 @@ impl Offered {
     }
 
     pub fn needs_curve(&self) -> bool {
-        self.has_revocation() && !self.is_vouched_for
+        self.has_revocation() && self.voucher.is_none()
+    }
+
+    fn only_revocation(&self) -> Option<Revocation> {
+        let mut all = self.unchecked().iter().filter_map(|fact| match fact {
+            Fact::Revocation(revocation) => Some(*revocation),
+            _ => None,
+        });
+        all.next().filter(|_| all.next().is_none())
+    }
+
+    pub fn try_voucher(&mut self, signer: &Signer, voucher: Voucher) {
+        let saved = self.against.as_ref().and_then(|record| record.saved.as_ref());
+        let passes = saved.zip(self.only_revocation()).is_some_and(|(saved, revocation)| {
+            let is_its_point = |point: &_| signer.is_vouched_for(&revocation.secret, point, &voucher);
+            saved.check_revocation_by(&revocation, is_its_point).is_ok()
+        });
+        self.voucher = passes.then_some(voucher);
+    }
+
+    /// It takes the same multiplication as the check does, and spares other replicas theirs.
+    pub fn make_voucher(&mut self, signer: &Signer) {
+        if let Some(revocation) = self.only_revocation().filter(|_| self.needs_curve() && quorum::trial::on(512)) {
+            self.try_voucher(signer, signer.vouch(&revocation.secret));
+        }
     }
 
     /// The most HTLCs that checking its preimages will go through.
@@ -69,7 +94,7 @@ impl Offered {
             Fact::Preimage(_) => Err(Invalid::UnknownPaymentHash),
             // It can only make the limits stricter.
             Fact::Fee(_) => Ok(()),
-            Fact::Revocation(_) if self.is_vouched_for => Ok(()),
+            Fact::Revocation(_) if self.voucher.is_some() => Ok(()),
             // A tail may be junk, with any point in it. A freeze's choice is valid and follows a saved state, and the
             // node may have been told that it is saved.
             Fact::Revocation(revocation) => {

@@ -88,11 +88,11 @@ fn a_rejoining_replica_does_not_have_facts_sent_again_to_those_that_will_save_th
     bench.restore(4, before_b);
     bench.wait(100);
     bench.pass_only(move |_, _, message| {
-        copies_nothing(message) && !matches!(message.body, Body::Answer(Answer::FactsSaved(_)))
+        copies_nothing(message) && !matches!(message.body, Body::Answer(Answer::FactsSaved(..)))
     });
     revoke_twice(&mut bench, [B, B]);
     bench.wait(200);
-    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved(_))), 2 * 4);
+    assert_eq!(count_held(&bench, |answer| matches!(answer, Answer::FactsSaved(..))), 2 * 4);
 }
 
 #[test]

@@ -18,7 +18,7 @@ async fn a_request_outside_the_certificates_role_is_refused() {
         ("operator", changes()),
         ("node", changes()),
         ("node", Body::Request(Request::Claims(ChannelName::MIN))),
-        ("node", Body::Answer(Answer::FactsSaved(None))),
+        ("node", Body::Answer(Answer::FactsSaved(None, None))),
         ("replica4", promise()),
     ] {
         let mut caller = cluster.raw(member).await;

@@ -121,7 +121,7 @@ impl Oracle {
                 | Answer::Vetoed
                 | Answer::Vote(_)
                 | Answer::Epochs { .. }
-                | Answer::FactsSaved(_)
+                | Answer::FactsSaved(..)
                 | Answer::ValuesSaved
         );
         let disk = &self.disks[usize::from(from)];
