@@ -105,17 +105,6 @@ impl Driver {
                 Err(cause) => tracing::warn!(replica, id, %cause, "dropped an answer"),
             }
         }
-        let kind = |message: &Message| match &message.body {
-            Body::Answer(Answer::Checked(_) | Answer::Signed(_)) => 1,
-            Body::Answer(Answer::Accepted(_)) => 2,
-            Body::Answer(Answer::FactsSaved(..)) => 4,
-            Body::Answer(Answer::Vouchers(_)) => 8,
-            Body::Answer(Answer::Pong { .. }) => 16,
-            Body::Answer(Answer::Behind) => 32,
-            Body::Answer(Answer::Insight(_) | Answer::Unsettled(_)) => 64,
-            _ => 128,
-        };
-        quorum::trial::count(1, answers.iter().map(kind).fold(if probe.is_some() { 256 } else { 0 }, |a, b| a | b));
         let (mut state, now) = self.lock();
         if !has_whole_frame {
             state.machine.hear_part_of_answer(now, replica);
@@ -174,7 +163,6 @@ impl Driver {
         for (link, number) in probes {
             let _ = link.queue(number, &(Head::default(), Body::Request(Request::Echo)));
             link.flush();
-            quorum::trial::count(0, 256);
         }
         Turn { rests_until, wake_at, wakes_sooner }
     }
@@ -218,19 +206,7 @@ impl Driver {
     ) {
         // In the machine's order, which puts the replicas with a duty first.
         let mut used = Vec::with_capacity(REPLICAS);
-        let mut masks = [0; REPLICAS];
         for (to, Message { id, head, body }) in sends {
-            let kind = match &body {
-                _ if id == quorum::UNANSWERED => 1,
-                Body::Request(Request::Update(..)) => 2,
-                Body::Request(Request::Facts(..)) => 4,
-                Body::Request(Request::Vouch(..)) => 8,
-                Body::Request(Request::Ping) => 16,
-                Body::Request(Request::Settle(_)) => 32,
-                Body::Request(Request::Inquire(_) | Request::Unsettled) => 64,
-                _ => 128,
-            };
-            to.iter().for_each(|one| masks[usize::from(one)] |= kind);
             let bytes = item.encode(id, &head, &body);
             if bytes > MAX_REQUEST_BYTES {
                 self.refuse_oversized(to, id, bytes);
@@ -248,7 +224,6 @@ impl Driver {
                 }
             }
         }
-        masks.into_iter().filter(|mask| *mask > 0).for_each(|mask| quorum::trial::count(0, mask));
         used.into_iter().for_each(|(replica, link)| batches[replica].send(link));
     }
 

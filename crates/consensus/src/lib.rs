@@ -234,6 +234,7 @@ impl Replica {
             return;
         }
         self.demand.tick(now);
+        self.catch_up.hear_load(self.demand.load);
         core.hashes.renew_allowances();
         self.facts.write(core);
         core.flush_old_receipts();

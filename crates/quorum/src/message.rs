@@ -477,12 +477,21 @@ pub struct Advice {
 /// The id of a request that three other replicas have confirmed already. It is carried out, and gets no answer.
 pub const UNANSWERED: u64 = u64::MAX;
 
+/// The longest that a writer keeps such a request back. It is just short of TCP's delayed acknowledgement, so that
+/// it seldom adds a packet.
+pub const LONGEST_DELAY: std::time::Duration = std::time::Duration::from_millis(35);
+
 /// What a writer needs to know to share a replica with others.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Load {
     pub workers: u16,
     /// How often an update has come from another node than the one before it. A lone node makes none.
     pub turns_a_second: u32,
+}
+
+impl Load {
+    /// From here on packets are worth saving, and writers ask only three replicas at once.
+    pub const BUSY_TURNS: u32 = 1000;
 }
 
 /// One channel's facts.

@@ -259,16 +259,6 @@ impl Lane {
         std::mem::take(&mut queues.answers)
     }
 
-    /// A share is of no use before its duty's answer, so it waits for one that is being worked on. Else it is given back.
-    pub fn hold_for_duty(&self, to: Address, share: quorum::Message) -> Option<quorum::Message> {
-        let mut guard = self.queues.lock();
-        match guard.as_mut().filter(|queues| queues.running.contains(&(to, share.id))) {
-            Some(queues) => queues.answers.push(Action::Send(to, share)),
-            None => return Some(share),
-        }
-        None
-    }
-
     pub fn close(&self) {
         let queues = self.queues.lock().take();
         queues.iter().flat_map(|queues| &queues.idle).for_each(Thread::unpark);

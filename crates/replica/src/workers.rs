@@ -76,9 +76,6 @@ impl Workers {
                         began.elapsed() / threads as u32,
                         answer,
                     ));
-                    if ptr::eq(lane, &lanes.copies) && quorum::trial::on(256) && !lanes.light.wait().is_zero() {
-                        thread::sleep((began.elapsed() * 3).min(std::time::Duration::from_millis(50)));
-                    }
                     if is_light {
                         replica.timings().job_wait.observe((began - queued).as_secs_f64());
                         replica.timings().job_run.observe(began.elapsed().as_secs_f64());

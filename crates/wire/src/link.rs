@@ -168,10 +168,6 @@ impl Link {
                 let mut queue = self.0.queue.lock();
                 if queue.outbox.is_empty() {
                     queue.writing = false;
-                    drop(queue);
-                    if quorum::trial::on(16) {
-                        _ = socket2::SockRef::from(self.0.socket.as_ref()).set_tcp_quickack(false);
-                    }
                     return Ok(());
                 }
                 queue.outbox.take_into(&mut sending.plain);

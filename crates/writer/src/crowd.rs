@@ -63,12 +63,10 @@ impl Writer {
     /// How long a revocation may wait for an update's packet, at each of its two steps. With `None` it goes at once, and
     /// takes no round trip for a voucher.
     pub(super) fn hold(&self) -> Option<Duration> {
-        let shares_packets = self.updates.is_brisk(self.link.now) || self.is_in_crowd();
         let hold = LONGEST_HOLD.max(self.pause_for_crowd() * 3);
-        if quorum::trial::on(2) && self.link.is_thrifty() && !self.updates.is_brisk(self.link.now) {
-            return (self.is_in_crowd() && 2 * SPARSE_GAP - self.crowd.density < hold).then_some(hold);
-        }
-        shares_packets.then_some(hold)
+        // Going to three at once is cheaper than waiting in vain, and then going to five.
+        let is_in_vain = self.link.is_thrifty() && 2 * SPARSE_GAP - self.crowd.density >= hold;
+        (self.updates.is_brisk(self.link.now) || self.is_in_crowd() && !is_in_vain).then_some(hold)
     }
 
     /// Whether a stream that falls silent is worth probing within milliseconds. In a crowd the probes would outnumber
@@ -76,6 +74,6 @@ impl Writer {
     pub fn needs_every_stream(&self) -> bool {
         let (peers, now) = (&self.link.peers, self.link.now);
         let answering = replicas().filter(|one| peers.takes_updates(*one, now) && !peers.is_quiet(*one, now));
-        !(self.is_in_crowd() || quorum::trial::on(32) && self.link.is_thrifty()) || answering.count() <= MAJORITY
+        !(self.is_in_crowd() || self.link.is_thrifty()) || answering.count() <= MAJORITY
     }
 }

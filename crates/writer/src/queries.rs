@@ -145,7 +145,7 @@ impl Queries {
         let (channel, is_lone) = (set.channel, vouching::lone_secret(&set).is_some());
         let mut call = Call::new(link, Request::Facts(set));
         self.admit(link, channel, &call.request)?;
-        if is_lone && quorum::trial::on(2) {
+        if is_lone {
             call.ask_few(link, ReplicaSet::default());
         }
         self.start(link, Query::new(ticket, channel, call));

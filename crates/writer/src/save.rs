@@ -170,7 +170,7 @@ impl Save {
         for (new, (_, duty)) in assigned.iter_mut().zip(self.duties.iter_mut().flatten()) {
             *new = duty.assign(link, times);
         }
-        if quorum::trial::on(4) && !self.proposal.is_trial {
+        if !self.proposal.is_trial {
             self.call.ask_few(link, assigned.iter().flat_map(|new| new.iter()).collect());
         }
         let (due, lacking) = (self.call.take_due(link), self.lacking());

@@ -6,17 +6,11 @@
 
 use std::{array, mem, time::Duration};
 
-use quorum::{MAJORITY, Message, REPLICAS, ReplicaSet, Time, replicas};
+use quorum::{LONGEST_DELAY, Load, MAJORITY, Message, REPLICAS, ReplicaSet, Time, replicas};
 
 use super::link::Link;
 
-/// With fewer turns in a second, the replicas have time for every packet.
-const BUSY_TURNS: u32 = 1000;
-/// Before a replica would find in its peers' listings that it lacks something, and fetch the whole record.
-pub(super) fn longest_delay() -> Duration {
-    Duration::from_millis(if quorum::trial::on(64) { 35 } else { 20 })
-}
-/// No timer is more exact.
+/// Beyond the mean. A busy replica leaves a revocation for its next flush.
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 /// Even beside slow disks, a replica that stops costs a call no more than this and the queue.
 const MOST_PATIENCE: Duration = Duration::from_millis(20);
@@ -33,7 +27,12 @@ pub(super) struct Form {
 
 impl Default for Form {
     fn default() -> Self {
-        Self { quickest_first: array::from_fn(|one| one as u8), late: ReplicaSet::default(), mean: Duration::ZERO, deviation: Duration::ZERO }
+        Self {
+            quickest_first: array::from_fn(|one| one as u8),
+            late: ReplicaSet::default(),
+            mean: Duration::ZERO,
+            deviation: Duration::ZERO,
+        }
     }
 }
 
@@ -64,7 +63,7 @@ impl Delayed {
     }
 
     pub fn next_due(&self) -> Time {
-        self.0.iter().flatten().map(|(since, _)| *since + longest_delay()).min().unwrap_or(Time::MAX)
+        self.0.iter().flatten().map(|(since, _)| *since + LONGEST_DELAY).min().unwrap_or(Time::MAX)
     }
 
     /// Adds what is due, and what can share a packet with `sends`. Nothing overtakes it, and the replicas keep their order.
@@ -80,14 +79,14 @@ impl Delayed {
     }
 
     fn release(&mut self, to: u8, due_by: Time, sends: &mut Vec<(ReplicaSet, Message)>) {
-        let due = self.0[usize::from(to)].take_if(|(since, _)| *since + longest_delay() <= due_by);
+        let due = self.0[usize::from(to)].take_if(|(since, _)| *since + LONGEST_DELAY <= due_by);
         sends.extend(due.into_iter().flat_map(|(_, messages)| messages).map(|one| (ReplicaSet::of(to), one)));
     }
 }
 
 impl Link {
     pub fn is_thrifty(&self) -> bool {
-        self.peers.turns_a_second() >= BUSY_TURNS
+        self.peers.turns_a_second() >= Load::BUSY_TURNS
     }
 
     /// How long three have, before the others are asked too.
@@ -98,9 +97,16 @@ impl Link {
 
     /// Those that a call can do without for now, beside the `needed`. None, unless a majority is well.
     pub fn spare_beside(&self, needed: ReplicaSet) -> ReplicaSet {
-        let is_well = |one: &u8| self.peers.takes_updates(*one, self.now) && !self.peers.is_quiet(*one, self.now);
+        let is_well =
+            |one: &u8| self.peers.takes_updates(*one, self.now) && !self.peers.is_quiet(*one, self.now);
         let others = self.form.quickest_first.into_iter().filter(|one| !needed.contains(*one));
-        let asked: ReplicaSet = needed.iter().filter(|one| !self.form.late.contains(*one)).chain(others).filter(is_well).take(MAJORITY).collect();
+        let asked: ReplicaSet = needed
+            .iter()
+            .filter(|one| !self.form.late.contains(*one))
+            .chain(others)
+            .filter(is_well)
+            .take(MAJORITY)
+            .collect();
         let is_enough = self.is_thrifty() && asked.len() == MAJORITY;
         replicas().filter(|one| is_enough && !asked.contains(*one) && !needed.contains(*one)).collect()
     }

@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 use channel::{ChannelName, Digest, Step, Update};
-use quorum::{Position, Request, Time};
+use quorum::{Position, ReplicaSet, Request, Time};
 use rustc_hash::FxHashMap;
 use signer::Receipt;
 
@@ -146,8 +146,8 @@ impl Tips {
             }
         }
         for some in receipts.chunks(quorum::MAX_RECEIPTS) {
-            match link.is_thrifty() && quorum::trial::on(2) {
-                true => link.tell_later(quorum::ReplicaSet::ALL, link.now, &Request::Settle(some.to_vec())),
+            match link.is_thrifty() {
+                true => link.tell_later(ReplicaSet::ALL, link.now, &Request::Settle(some.to_vec())),
                 false => link.tell_the_live(Request::Settle(some.to_vec())),
             }
         }

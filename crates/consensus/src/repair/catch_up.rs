@@ -4,7 +4,7 @@ mod frees;
 
 use std::{mem, time::Duration};
 
-use quorum::{Cursor, Listing, MAJORITY, REPLICAS, RecordId, Request, Time, doubled};
+use quorum::{Cursor, LONGEST_DELAY, Listing, Load, MAJORITY, REPLICAS, RecordId, Request, Time, doubled};
 
 use self::frees::Frees;
 use crate::{
@@ -69,6 +69,8 @@ pub(crate) struct CatchUp {
     backlog_since: Option<Time>,
     /// How long a node's request waits to be read.
     reading_wait: Duration,
+    /// How much later than to others a node may send a request here.
+    writers_delay: Duration,
     /// By then it has read what the nodes had sent when the last listing came.
     read_up_at: Time,
     /// False while a rejoin is getting on.
@@ -87,6 +89,7 @@ impl Default for CatchUp {
             frees: Frees::default(),
             backlog_since: None,
             reading_wait: Duration::ZERO,
+            writers_delay: Duration::ZERO,
             read_up_at: Time::ZERO,
             follows_peers: true,
             is_successor: false,
@@ -107,7 +110,7 @@ impl Replica {
 
     /// How long a node's request waits to be read, with so many sockets to go round.
     pub fn set_reading_wait(&mut self, wait: Duration) {
-        self.catch_up.reading_wait = wait.min(LONGEST_BACKLOG) + Duration::from_millis(if quorum::trial::on(64) { 20 } else { 0 });
+        self.catch_up.reading_wait = wait.min(LONGEST_BACKLOG);
     }
 }
 
@@ -132,6 +135,12 @@ impl CatchUp {
 
     fn followed(&self) -> usize {
         FOLLOWED + usize::from(self.is_successor)
+    }
+
+    /// A listed change is [`HELD_BACK`] old already, of which half allows for the way.
+    pub fn hear_load(&mut self, load: Load) {
+        let is_busy = load.turns_a_second >= Load::BUSY_TURNS;
+        self.writers_delay = if is_busy { LONGEST_DELAY - HELD_BACK / 2 } else { Duration::ZERO };
     }
 
     pub fn tick(&mut self, core: &mut Core, follow_peers: bool) {
@@ -159,7 +168,7 @@ impl CatchUp {
         }
         (peer.cursor, peer.timeouts) = (listing.next, 0);
         if core.now >= self.read_up_at && !listing.summaries.is_empty() {
-            self.read_up_at = core.now + self.reading_wait;
+            self.read_up_at = core.now + self.reading_wait + self.writers_delay;
         }
         self.listed.add_listing(from, listing.summaries);
         self.follow(core);

@@ -99,7 +99,8 @@ impl Incoming {
         self.begin_check(core);
         self.htlcs_searched = 0;
         if mem::take(&mut self.is_urgent)
-            || !self.updates.is_brisk(core.now) && self.checked.iter().any(|offered| offered.reply.is_awaited())
+            || !self.updates.is_brisk(core.now)
+                && self.checked.iter().any(|offered| offered.reply.is_awaited())
             || core.effects.writes.iter().any(|write| write.change.needs_flush())
         {
             self.write(core);

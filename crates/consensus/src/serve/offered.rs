@@ -66,7 +66,7 @@ impl Offered {
 
     /// It takes the same multiplication as the check does, and spares other replicas theirs.
     pub fn make_voucher(&mut self, signer: &Signer) {
-        if let Some(revocation) = self.only_revocation().filter(|_| self.needs_curve() && quorum::trial::on(512)) {
+        if let Some(revocation) = self.only_revocation().filter(|_| self.needs_curve()) {
             self.try_voucher(signer, signer.vouch(&revocation.secret));
         }
     }

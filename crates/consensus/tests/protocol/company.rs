@@ -8,7 +8,7 @@ use crate::bench::prelude::*;
 use crate::bench::*;
 
 /// Updates of so many nodes reach every replica in turn, ten in a millisecond. They are too empty to be saved.
-fn load(bench: &mut Bench, nodes: u64) {
+pub fn load(bench: &mut Bench, nodes: u64) {
     for number in 0..6000 {
         let channel = NodeId(1 + number % nodes).channel(ChannelId(0));
         let update = Update { channel, seq: 0, previous: Digest::NONE, step: Default::default() }.into();
@@ -25,8 +25,8 @@ fn load(bench: &mut Bench, nodes: u64) {
 
 /// Returns the revocation that is then due.
 fn update_briskly(bench: &mut Bench) -> Operation {
-    for _ in 0..8 {
-        bench.wait(3);
+    for _ in 0..24 {
+        bench.wait(1);
         bench.advance(0, A, 1);
     }
     let state = bench.peers[&A].state();

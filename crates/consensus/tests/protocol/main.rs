@@ -50,6 +50,7 @@ mod shipping;
 mod slowness;
 mod stalls;
 mod stuck_looks;
+mod thrift;
 mod tripped;
 mod turns;
 mod twins;

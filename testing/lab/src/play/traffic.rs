@@ -164,9 +164,7 @@ impl Traffic {
     }
 
     async fn save_fact(&self, ch: u32, id: ChannelId, fact: Fact) -> bool {
-        let began = std::time::Instant::now();
         let saved = self.stage.nodes.owner_of(ch).call(|writer| writer.save_facts(id, vec![fact])).await;
-        quorum::trial::count(2, began.elapsed().as_micros() as usize / 100);
         saved.map_err(|error| self.stage.outcome_of(ch, error)).is_ok()
     }
 
