@@ -29,7 +29,7 @@ def read(link: socket.socket) -> bytes:
 def main() -> None:
     stock = Path(f"/proc/{os.getppid()}/exe").resolve().parents[1] / "libexec/c-lightning/lightning_channeld"
     if "--version" in sys.argv:
-        os.execv(stock, [stock, "--version"])
+        os.execv(stock, [str(stock), "--version"])
     outer = {end: socket.socket(fileno=os.dup(number)) for end, number in ENDS.items()}
     inner = {}
     for end, number in ENDS.items():
