@@ -25,6 +25,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 LAST_RELEASE = "07e58f69"
@@ -214,7 +215,9 @@ def main() -> None:
     generate = [*shlex.split(options.generate), "--seed", str(random.randrange(10**6))]
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         plan = Plan(rates, options.seconds, len(commands), generate, Path(folder))
-        builds = {label: Build(commands[label], plan, place) for place, label in enumerate(commands)}
+        with ThreadPoolExecutor() as preparing:
+            prepared = preparing.map(Build, commands.values(), itertools.repeat(plan), range(len(commands)))
+            builds = dict(zip(commands, prepared, strict=True))
         play(plan, list(builds.values()))
         slower = report(plan, builds)
     if slower:
