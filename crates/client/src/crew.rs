@@ -18,9 +18,6 @@ use tokio::{runtime, task::JoinSet};
 
 use crate::driver::Driver;
 
-/// One for every four cores, up to this many.
-const MAX_READERS: usize = 2;
-
 static CREWS: Mutex<Vec<Weak<Crew>>> = Mutex::new(Vec::new());
 
 /// Its threads end when this is dropped.
@@ -66,10 +63,10 @@ impl Crew {
         let (mut crews, cores) = (CREWS.lock(), thread::available_parallelism()?.get());
         crews.retain(|crew| crew.strong_count() > 0);
         let least_busy = crews.iter().min_by_key(|crew| crew.strong_count()).and_then(Weak::upgrade);
-        if let Some(crew) = least_busy.filter(|_| crews.len() >= cores) {
+        if let Some(crew) = least_busy.filter(|_| crews.len() >= cores.div_ceil(*crate::trial::CORES)) {
             return Ok(crew);
         }
-        let crew = Arc::new(Self::start((cores / 4).clamp(1, MAX_READERS))?);
+        let crew = Arc::new(Self::start((cores / 4).clamp(1, *crate::trial::READERS))?);
         crews.push(Arc::downgrade(&crew));
         Ok(crew)
     }

@@ -17,6 +17,7 @@ use crate::{
     inbox::{Command, Inbox},
     pending::Outcome,
     streams::{Carrier, Streams},
+    trial,
 };
 
 pub(crate) struct Driver {
@@ -26,6 +27,8 @@ pub(crate) struct Driver {
     sender: Mutex<Sender>,
     pub inbox: Arc<Inbox>,
     started: Instant,
+    turn_wanted: tokio::sync::Notify,
+    is_light: std::sync::atomic::AtomicBool,
     fenced: watch::Sender<bool>,
     /// See [`writer::Writer::is_quiet`].
     pub quiet: watch::Sender<bool>,
@@ -77,6 +80,8 @@ impl Driver {
             sender: Mutex::default(),
             inbox: inbox.into(),
             started: Instant::now(),
+            turn_wanted: Default::default(),
+            is_light: Default::default(),
             fenced,
             quiet,
         }
@@ -120,7 +125,11 @@ impl Driver {
     pub fn submit(&self, command: Command) -> Result<(), Refusal> {
         let is_ordinary = matches!(&command, Command::Submit(operation, _) if operation.is_ordinary_update());
         let is_first = self.inbox.push(command)?;
-        match (is_ordinary && is_first).then(|| self.sender.try_lock()).flatten() {
+        if *trial::SEND == 3 {
+            self.ask_for_turn();
+            return Ok(());
+        }
+        match (is_ordinary && is_first && *trial::SEND > 0).then(|| self.sender.try_lock()).flatten() {
             Some(mut sender) if sender.is_light => {
                 if self.take_turn(&mut sender).wakes_sooner {
                     self.inbox.wake();
@@ -129,6 +138,24 @@ impl Driver {
             _ => self.inbox.wake(),
         }
         Ok(())
+    }
+
+    fn ask_for_turn(&self) {
+        if *trial::SEND >= 2 && self.is_light.load(std::sync::atomic::Ordering::Relaxed) {
+            self.turn_wanted.notify_one();
+        } else {
+            self.inbox.wake();
+        }
+    }
+
+    pub async fn loop_turns(self: Arc<Self>) {
+        loop {
+            self.turn_wanted.notified().await;
+            let turn = self.sender.try_lock().map(|mut sender| self.take_turn(&mut sender));
+            if turn.is_none_or(|turn| turn.wakes_sooner) || self.inbox.needs_turn() {
+                self.inbox.wake();
+            }
+        }
     }
 
     /// A turn on the sending thread. Returns the earliest and the latest time for the next.
@@ -147,7 +174,7 @@ impl Driver {
         }
         let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
         let links = state.streams.each_ref().map(|streams| streams.active().cloned());
-        let pause = state.machine.pause_after_send();
+        let pause = state.machine.pause_after_send() * *trial::PAUSE as u32 / 100;
         self.quiet.send_if_modified(|quiet| mem::replace(quiet, state.machine.is_quiet()) != *quiet);
         let next_probes = state
             .streams
@@ -158,6 +185,7 @@ impl Driver {
         self.unlock(state);
 
         sender.is_light = pause.is_zero();
+        self.is_light.store(sender.is_light, std::sync::atomic::Ordering::Relaxed);
         let rests_until = if sends.is_empty() || is_behind { now } else { now + pause };
         self.send(sends, &links, &mut sender.batches, &mut sender.item);
         for (link, number) in probes {
@@ -239,7 +267,17 @@ impl Driver {
 
     /// The time is read under the lock, so that the machine never sees it go back.
     fn lock(&self) -> (MutexGuard<'_, State>, Time) {
-        (self.state.lock(), self.started.elapsed())
+        let state = self.state.try_lock().unwrap_or_else(|| {
+            let until = Instant::now() + std::time::Duration::from_micros(*trial::SPIN as u64);
+            while Instant::now() < until {
+                if let Some(state) = (!self.state.is_locked()).then(|| self.state.try_lock()).flatten() {
+                    return state;
+                }
+                std::hint::spin_loop();
+            }
+            self.state.lock()
+        });
+        (state, self.started.elapsed())
     }
 
     /// Also wakes the sending thread, if there is work for it.
@@ -247,7 +285,7 @@ impl Driver {
         let has_work = state.machine.has_sends() || state.machine.poll_timeout() < state.sender_wakes_at;
         self.unlock(state);
         if has_work {
-            self.inbox.wake();
+            self.ask_for_turn();
         }
     }
 

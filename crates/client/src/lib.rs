@@ -35,6 +35,7 @@ mod pending;
 mod streams;
 mod tenure;
 mod thread;
+mod trial;
 mod troubles;
 mod writer;
 

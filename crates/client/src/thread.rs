@@ -99,6 +99,7 @@ impl Handle {
                 tasks.spawn_on(task, crew.reader_of(replica));
             }
         }
+        tasks.spawn_on(driver.clone().loop_turns(), crew.reader_of(0));
         let backup_lamp = BackupLamp::default();
         if role.is_node() {
             tasks.spawn_on(troubles::keep_reporting(driver.clone(), backup_lamp.clone()), crew.reader_of(0));
