@@ -1,9 +1,13 @@
 //! Joins the protocol's state machine to the links and to the callers that wait.
 //!
-//! One thread takes calls and sends, and others read and hand out results. They hold the machine's lock only
-//! to feed it, so encoding, encryption, system calls and waking callers all run side by side.
+//! Under load one thread takes calls and sends, and another reads and hands out results. They hold the machine's lock
+//! only to feed it, so encoding, encryption, system calls and waking callers all run side by side.
 
-use std::{mem, sync::Arc, time::Instant};
+use std::{
+    hint, mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
@@ -17,18 +21,17 @@ use crate::{
     inbox::{Command, Inbox},
     pending::Outcome,
     streams::{Carrier, Streams},
-    trial,
 };
+
+/// The lock is mostly held for less than this, and a thread that sleeps for it takes as long again to wake.
+const LONGEST_SPIN: Duration = Duration::from_micros(100);
 
 pub(crate) struct Driver {
     pub directory: wire::Directory,
     state: Mutex<State>,
-    /// Held from taking calls until they are sent, so that they leave in order.
     sender: Mutex<Sender>,
     pub inbox: Arc<Inbox>,
     started: Instant,
-    turn_wanted: tokio::sync::Notify,
-    is_light: std::sync::atomic::AtomicBool,
     fenced: watch::Sender<bool>,
     /// See [`writer::Writer::is_quiet`].
     pub quiet: watch::Sender<bool>,
@@ -39,8 +42,6 @@ struct Sender {
     commands: Vec<Command>,
     batches: [Batch; REPLICAS],
     item: Item,
-    /// The last turn found so little in flight that nothing need wait to share a packet.
-    is_light: bool,
 }
 
 struct State {
@@ -52,12 +53,13 @@ struct State {
     sender_wakes_at: Time,
 }
 
-/// When the sending thread is next needed.
-struct Turn {
-    rests_until: Time,
-    wake_at: Time,
-    /// Than it was last told.
-    wakes_sooner: bool,
+/// The earliest and the latest time for the next turn.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    pub rests_until: Instant,
+    pub wake_at: Instant,
+    /// So little is in flight that nothing need wait to share a packet.
+    pub is_light: bool,
 }
 
 impl Driver {
@@ -80,8 +82,6 @@ impl Driver {
             sender: Mutex::default(),
             inbox: inbox.into(),
             started: Instant::now(),
-            turn_wanted: Default::default(),
-            is_light: Default::default(),
             fenced,
             quiet,
         }
@@ -121,51 +121,9 @@ impl Driver {
         self.unlock_for_sender(state);
     }
 
-    /// Under a light load an ordinary update leaves from its caller's thread, which saves it a wake-up.
-    pub fn submit(&self, command: Command) -> Result<(), Refusal> {
-        let is_ordinary = matches!(&command, Command::Submit(operation, _) if operation.is_ordinary_update());
-        let is_first = self.inbox.push(command)?;
-        if *trial::SEND == 3 {
-            self.ask_for_turn();
-            return Ok(());
-        }
-        match (is_ordinary && is_first && *trial::SEND > 0).then(|| self.sender.try_lock()).flatten() {
-            Some(mut sender) if sender.is_light => {
-                if self.take_turn(&mut sender).wakes_sooner {
-                    self.inbox.wake();
-                }
-            }
-            _ => self.inbox.wake(),
-        }
-        Ok(())
-    }
-
-    fn ask_for_turn(&self) {
-        if *trial::SEND >= 2 && self.is_light.load(std::sync::atomic::Ordering::Relaxed) {
-            self.turn_wanted.notify_one();
-        } else {
-            self.inbox.wake();
-        }
-    }
-
-    pub async fn loop_turns(self: Arc<Self>) {
-        loop {
-            self.turn_wanted.notified().await;
-            let turn = self.sender.try_lock().map(|mut sender| self.take_turn(&mut sender));
-            if turn.is_none_or(|turn| turn.wakes_sooner) || self.inbox.needs_turn() {
-                self.inbox.wake();
-            }
-        }
-    }
-
-    /// A turn on the sending thread. Returns the earliest and the latest time for the next.
-    pub fn send_unless_closed(&self) -> Option<(Instant, Instant)> {
-        let turn = self.inbox.begin_turn().then(|| self.take_turn(&mut self.sender.lock()))?;
-        Some((self.started + turn.rests_until, self.started + turn.wake_at))
-    }
-
-    /// Takes the calls that wait, does what is due, and sends.
-    fn take_turn(&self, sender: &mut Sender) -> Turn {
+    /// Takes the calls that wait, does what is due, and sends. `None` once the inbox is closed.
+    pub fn take_turn(&self) -> Option<Turn> {
+        let sender = &mut *self.inbox.begin_turn().then(|| self.sender.lock())?;
         let is_behind = self.inbox.take(&mut sender.commands);
         let (mut state, now) = self.lock();
         sender.commands.drain(..).for_each(|command| state.obey(now, command));
@@ -174,25 +132,24 @@ impl Driver {
         }
         let (sends, probes) = (state.machine.take_sends(), state.take_probes(now));
         let links = state.streams.each_ref().map(|streams| streams.active().cloned());
-        let pause = state.machine.pause_after_send() * *trial::PAUSE as u32 / 100;
+        let pause = state.machine.pause_after_send();
         self.quiet.send_if_modified(|quiet| mem::replace(quiet, state.machine.is_quiet()) != *quiet);
         let next_probes = state
             .streams
             .iter()
             .map(|streams| streams.next_probe(state.busy_since, state.machine.usual_wait()));
         let wake_at = next_probes.fold(state.machine.poll_timeout(), Time::min);
-        let wakes_sooner = wake_at < mem::replace(&mut state.sender_wakes_at, wake_at);
+        state.sender_wakes_at = wake_at;
         self.unlock(state);
 
-        sender.is_light = pause.is_zero();
-        self.is_light.store(sender.is_light, std::sync::atomic::Ordering::Relaxed);
         let rests_until = if sends.is_empty() || is_behind { now } else { now + pause };
         self.send(sends, &links, &mut sender.batches, &mut sender.item);
         for (link, number) in probes {
             let _ = link.queue(number, &(Head::default(), Body::Request(Request::Echo)));
             link.flush();
         }
-        Turn { rests_until, wake_at, wakes_sooner }
+        let (rests_until, wake_at) = (self.started + rests_until, self.started + wake_at);
+        Some(Turn { rests_until, wake_at, is_light: pause.is_zero() })
     }
 
     /// Freeing a large node's memory takes a tenth of a second, for which the crew's other clients must not wait.
@@ -216,7 +173,7 @@ impl Driver {
         self.state.lock().machine.hold_takeover();
     }
 
-    pub fn round_trips(&self) -> [Option<std::time::Duration>; quorum::REPLICAS] {
+    pub fn round_trips(&self) -> [Option<Duration>; quorum::REPLICAS] {
         self.state.lock().machine.round_trips()
     }
 
@@ -268,24 +225,21 @@ impl Driver {
     /// The time is read under the lock, so that the machine never sees it go back.
     fn lock(&self) -> (MutexGuard<'_, State>, Time) {
         let state = self.state.try_lock().unwrap_or_else(|| {
-            let until = Instant::now() + std::time::Duration::from_micros(*trial::SPIN as u64);
-            while Instant::now() < until {
-                if let Some(state) = (!self.state.is_locked()).then(|| self.state.try_lock()).flatten() {
-                    return state;
-                }
-                std::hint::spin_loop();
+            let until = Instant::now() + LONGEST_SPIN;
+            while self.state.is_locked() && Instant::now() < until {
+                hint::spin_loop();
             }
             self.state.lock()
         });
         (state, self.started.elapsed())
     }
 
-    /// Also wakes the sending thread, if there is work for it.
+    /// Also asks for a turn, if there is work for one.
     fn unlock_for_sender(&self, state: MutexGuard<State>) {
         let has_work = state.machine.has_sends() || state.machine.poll_timeout() < state.sender_wakes_at;
         self.unlock(state);
         if has_work {
-            self.ask_for_turn();
+            self.inbox.wake();
         }
     }
 

@@ -1,4 +1,4 @@
-//! Where calls wait for the client's turn on the sending thread.
+//! Where calls wait for the client's next turn.
 
 use std::{collections::VecDeque, mem};
 
@@ -41,9 +41,8 @@ impl Inbox {
         Self { state: Mutex::default(), bell }
     }
 
-    /// Returns whether no other command waits. Wakes nobody. A closed inbox drops the command, which its caller
-    /// reads as `Error::Stopped`.
-    pub fn push(&self, command: Command) -> Result<bool, Refusal> {
+    /// A closed inbox drops the command, which its caller reads as `Error::Stopped`.
+    pub fn push(&self, command: Command) -> Result<(), Refusal> {
         let mut state = self.state.lock();
         if let Command::Submit(operation, _) = &command
             && state.commands.len() >= MAX_QUEUED / 2
@@ -59,7 +58,9 @@ impl Inbox {
         if !state.is_closed {
             state.commands.push_back(command);
         }
-        Ok(state.commands.len() == 1)
+        drop(state);
+        self.wake();
+        Ok(())
     }
 
     pub fn is_closed(&self) -> bool {

@@ -35,7 +35,6 @@ mod pending;
 mod streams;
 mod tenure;
 mod thread;
-mod trial;
 mod troubles;
 mod writer;
 

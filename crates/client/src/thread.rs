@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures_channel::oneshot;
-use quorum::{Birth, MAJORITY, REPLICAS, Refusal, Role};
+use quorum::{Birth, MAJORITY, REPLICAS, Role};
 use tokio::{sync::watch, task::JoinSet};
 use wire::{Credentials, Dialer};
 use writer::{Operation, Reply, StageWaits, Succession};
@@ -99,7 +99,6 @@ impl Handle {
                 tasks.spawn_on(task, crew.reader_of(replica));
             }
         }
-        tasks.spawn_on(driver.clone().loop_turns(), crew.reader_of(0));
         let backup_lamp = BackupLamp::default();
         if role.is_node() {
             tasks.spawn_on(troubles::keep_reporting(driver.clone(), backup_lamp.clone()), crew.reader_of(0));
@@ -127,20 +126,16 @@ impl Handle {
         finish: impl FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
-        match self.queue(Command::Submit(operation, sender)) {
+        match self.inbox.0.push(Command::Submit(operation, sender)) {
             Ok(()) => Pending::new(outcome, Box::new(finish)),
             Err(refusal) => Pending::refused(refusal),
         }
     }
 
-    fn queue(&self, command: Command) -> Result<(), Refusal> {
-        self.driver.upgrade().map_or(Ok(()), |driver| driver.submit(command))
-    }
-
     pub fn subscribe(&self) -> Events {
         let (sender, events) = Events::new(self.node);
         // On failure the stream ends at once, which tells the caller.
-        let _ = self.queue(Command::Subscribe(sender));
+        let _ = self.inbox.0.push(Command::Subscribe(sender));
         events
     }
 

@@ -24,7 +24,7 @@ impl BackupLamp {
 
 pub(crate) async fn keep_reporting(driver: Arc<Driver>, backup: BackupLamp) {
     let report = |to, trouble| {
-        _ = driver.submit(Command::Submit(Operation::Report(to, trouble), oneshot::channel().0))
+        _ = driver.inbox.push(Command::Submit(Operation::Report(to, trouble), oneshot::channel().0))
     };
     loop {
         tokio::time::sleep(Trouble::REPEAT_EVERY).await;

@@ -173,11 +173,6 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Whether it is an update that takes only microseconds to encode and send.
-    pub fn is_ordinary_update(&self) -> bool {
-        matches!(self, Self::Update { step, .. } | Self::UpdateWith { step, .. } if super::window::Place::of(step).is_ordinary())
-    }
-
     /// The channel that it opens.
     pub fn opening(&self) -> Option<(ChannelName, Arc<channel::ChannelParams>)> {
         match self {

@@ -40,10 +40,6 @@ impl Place {
     pub const READ: Self = Self { line: ORDINARY, cost: LEAST_COST };
     pub const STUCK: Self = Self { line: STUCK, cost: 1 };
 
-    pub fn is_ordinary(self) -> bool {
-        self.line == ORDINARY
-    }
-
     pub fn of(step: &Step) -> Self {
         let ours = step.holder.as_ref().map_or(0, |ours| ours.commitment.htlcs.len());
         let htlcs = ours.max(step.counterparty.as_ref().map_or(0, |theirs| theirs.commitment.htlcs.len()));
