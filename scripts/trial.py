@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """A trial: update_cost.py, with the writer's threads and the first moments of each turn taken apart."""
-import bisect, collections, json, os, statistics, subprocess, sys, time
+import re, bisect, collections, json, os, statistics, subprocess, sys, time
 from pathlib import Path
 import update_cost as u
 
 lines, plain_turn, plain_turns, plain_init = [], u.Build.take_turn, u.Build.turns, u.Build.__init__
+stages = []
 CORES = sorted(os.sched_getaffinity(0))
 
 def threads(pids):
@@ -21,6 +22,8 @@ def threads(pids):
     return used
 
 def init(self, command, plan, place):
+    if "TMPDIR=" in command:
+        plan = u.dataclasses.replace(plan, folder=Path(u.tempfile.mkdtemp(dir=os.environ.get("SHM", "/dev/shm"))))
     plain_init(self, command, plan, place)
     self.command, self.threads, self.perfs = command, collections.Counter(), []
     if "PINNED=1" in command:
@@ -36,7 +39,11 @@ def init(self, command, plan, place):
 
 def take_turn(self, until):
     before = threads([self.player.pid])
+    # Work that anything may displace, so that no core sleeps.
+    spin = ["chrt", "-i", "0", "timeout", f"{until - time.time():.2f}", "sh", "-c", "while :; do :; done"]
+    spinners = [subprocess.Popen(["taskset", "-c", str(core), *spin]) for core in CORES if "AWAKE=1" in self.command]
     plain_turn(self, until)
+    [spinner.wait() for spinner in spinners]
     self.threads.update(threads([self.player.pid]))
     self.threads.subtract(before)
 
@@ -48,6 +55,7 @@ def turns(self):
         turn = bisect.bisect(starts, row["t"]) - 1
         if row["op"] == "update" and (into := row["t"] - starts[turn]) < plan.seconds * 1000:
             slices.setdefault(bisect.bisect(edges, into), []).append(row["done"] - row["t"])
+    stages.append(f"#{self.place} " + " ".join(re.findall(r"mean ([0-9.]+)", self.said)))
     n = sum(plan.rates) * plan.seconds * 1000
     lines.append(f"#{self.place} " + " ".join(f"{statistics.median(slices[k]):.1f}" for k in sorted(slices))
         + " | " + " ".join(f"{k}{self.threads[k] / n:.0f}q{self.threads[k + 'q'] / n:.0f}" for k in "rsad"))
@@ -82,4 +90,4 @@ u.Build.take_turn, u.Build.turns, u.Build.__init__ = take_turn, turns, init
 try:
     u.main()
 finally:
-    print(*lines, sep="\n")
+    print(*lines, " ".join(stages), sep="\n")

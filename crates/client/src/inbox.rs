@@ -59,7 +59,9 @@ impl Inbox {
             state.commands.push_back(command);
         }
         drop(state);
-        self.wake();
+        if !*crate::OLD {
+            self.wake();
+        }
         Ok(())
     }
 
