@@ -129,7 +129,7 @@ class Build:
         self.used[-1].subtract(before)
 
     def turns(self) -> list[dict[str, float]]:
-        self.said = said = self.player.communicate()[0]
+        said = self.player.communicate()[0]
         if self.player.returncode:
             sys.exit(said)
         waits: list[tuple[list[float], list[float]]] = [([], []) for _ in self.plan.rates]

@@ -78,9 +78,7 @@ impl Crew {
         let (mut crews, cores) = (CREWS.lock(), thread::available_parallelism()?.get());
         crews.retain(|crew| crew.strong_count() > 0);
         let least_busy = crews.iter().min_by_key(|crew| crew.strong_count()).and_then(Weak::upgrade);
-        if let Some(crew) = least_busy
-            .filter(|_| crews.len() >= if *crate::OLD { cores } else { cores.div_ceil(2).min(MAX_CREWS) })
-        {
+        if let Some(crew) = least_busy.filter(|_| crews.len() >= cores.div_ceil(2).min(MAX_CREWS)) {
             return Ok(crew);
         }
         let crew = Arc::new(Self::start(std::env::var("QW_READERS").map_or(1, |n| n.parse().unwrap()))?);

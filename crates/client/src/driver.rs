@@ -42,8 +42,6 @@ struct Sender {
     commands: Vec<Command>,
     batches: [Batch; REPLICAS],
     item: Item,
-    is_light: bool,
-    wakes_sooner: bool,
 }
 
 struct State {
@@ -125,22 +123,7 @@ impl Driver {
 
     /// Takes the calls that wait, does what is due, and sends. `None` once the inbox is closed.
     pub fn take_turn(&self) -> Option<Turn> {
-        self.inbox.begin_turn().then(|| self.turn(&mut self.sender.lock()))?
-    }
-
-    pub fn help(&self, is_ordinary: bool) {
-        match is_ordinary.then(|| self.sender.try_lock()).flatten() {
-            Some(mut sender) if sender.is_light => {
-                self.turn(&mut sender);
-                if sender.wakes_sooner {
-                    self.inbox.wake();
-                }
-            }
-            _ => self.inbox.wake(),
-        }
-    }
-
-    fn turn(&self, sender: &mut Sender) -> Option<Turn> {
+        let sender = &mut *self.inbox.begin_turn().then(|| self.sender.lock())?;
         let is_behind = self.inbox.take(&mut sender.commands);
         let (mut state, now) = self.lock();
         sender.commands.drain(..).for_each(|command| state.obey(now, command));
@@ -156,8 +139,7 @@ impl Driver {
             .iter()
             .map(|streams| streams.next_probe(state.busy_since, state.machine.usual_wait()));
         let wake_at = next_probes.fold(state.machine.poll_timeout(), Time::min);
-        sender.is_light = pause.is_zero();
-        sender.wakes_sooner = wake_at < mem::replace(&mut state.sender_wakes_at, wake_at);
+        state.sender_wakes_at = wake_at;
         self.unlock(state);
 
         let rests_until = if sends.is_empty() || is_behind { now } else { now + pause };
@@ -167,7 +149,7 @@ impl Driver {
             link.flush();
         }
         let (rests_until, wake_at) = (self.started + rests_until, self.started + wake_at);
-        Some(Turn { rests_until, wake_at, is_light: pause.is_zero() && !*crate::OLD })
+        Some(Turn { rests_until, wake_at, is_light: pause.is_zero() })
     }
 
     /// Freeing a large node's memory takes a tenth of a second, for which the crew's other clients must not wait.
@@ -244,7 +226,7 @@ impl Driver {
     fn lock(&self) -> (MutexGuard<'_, State>, Time) {
         let state = self.state.try_lock().unwrap_or_else(|| {
             let until = Instant::now() + LONGEST_SPIN;
-            while !*crate::OLD && self.state.is_locked() && Instant::now() < until {
+            while self.state.is_locked() && Instant::now() < until {
                 hint::spin_loop();
             }
             self.state.lock()

@@ -59,9 +59,7 @@ impl Inbox {
             state.commands.push_back(command);
         }
         drop(state);
-        if !*crate::OLD {
-            self.wake();
-        }
+        self.wake();
         Ok(())
     }
 

@@ -36,8 +36,6 @@ mod streams;
 mod tenure;
 mod thread;
 mod troubles;
-/// A trial: the threads of 0.6.0.
-static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("QW_OLD").is_ok());
 mod writer;
 
 pub use ::writer::Tidings;

@@ -126,10 +126,7 @@ impl Handle {
         finish: impl FnOnce(Reply) -> Option<Result<T, Error>> + Send + Sync + 'static,
     ) -> Pending<T> {
         let (sender, outcome) = oneshot::channel();
-        let is_update = matches!(operation, Operation::Update { .. } | Operation::UpdateWith { .. });
-        let pushed = self.inbox.0.push(Command::Submit(operation, sender));
-        self.driver.upgrade().filter(|_| *crate::OLD).into_iter().for_each(|driver| driver.help(is_update));
-        match pushed {
+        match self.inbox.0.push(Command::Submit(operation, sender)) {
             Ok(()) => Pending::new(outcome, Box::new(finish)),
             Err(refusal) => Pending::refused(refusal),
         }

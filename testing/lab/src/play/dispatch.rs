@@ -38,7 +38,7 @@ impl Dispatcher<'_, '_> {
         let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
         let has_spare_cores =
             std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= CORES_TO_SPIN);
-        let spin = if has_spare_cores && std::env::var("QW_NOSPIN").is_err() { SPIN } else { Duration::ZERO };
+        let spin = if has_spare_cores { SPIN } else { Duration::ZERO };
         let (mut cues, mut jobs, mut lateness) =
             (VecDeque::from(cues), VecDeque::<Job>::new(), Times::default());
         self.stage.clock.start();

@@ -7,7 +7,6 @@
 //!       └──────────── room in the window ──────────┘
 //! ```
 
-mod answers;
 mod audit;
 mod catch_up;
 mod chain_record;

@@ -64,10 +64,6 @@ pub fn play(
         chain: venue.chain.clone(),
         observers: venue.observers.clone(),
         runtime: runtime.handle().clone(),
-        answers: std::env::var("QW_ANSWERS")
-            .is_ok()
-            .then(|| super::answers::Answers::start(threads, runtime.handle()))
-            .transpose()?,
         window: Window::new(options.window_bytes),
         workers: Workers::new()?,
         tally: Default::default(),

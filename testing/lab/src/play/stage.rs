@@ -35,7 +35,6 @@ pub struct Stage {
     /// For each cell.
     pub observers: Vec<Operator>,
     pub runtime: Handle,
-    pub answers: Option<super::answers::Answers>,
     pub window: Window,
     pub workers: Workers,
     pub tally: Tally,
@@ -112,9 +111,6 @@ impl Stage {
             work.await;
             stage.tally.end();
         };
-        if let Some(answers) = &self.answers {
-            return answers.launch(work);
-        }
         // A tokio task would wake a thread at once, only to find that there is no answer yet.
         let runtime = self.runtime.clone();
         let go_on = move |rest: Runnable| drop(runtime.spawn(async { rest.run() }));
