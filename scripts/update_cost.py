@@ -17,7 +17,6 @@ import dataclasses
 import itertools
 import json
 import random
-import re
 import shlex
 import statistics
 import subprocess
@@ -28,7 +27,6 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-LAST_RELEASE = "07e58f69"
 ROOT = Path(__file__).resolve().parents[1]
 # Two copies of one build differ by up to this much.
 NOISE = {"p50": 1.05, "p99": 1.2}
@@ -188,6 +186,12 @@ def compiled(tree: Path) -> str:
     return shlex.quote(str(tree / "target/release/quorumwatch"))
 
 
+def last_release() -> str:
+    """The commit before the one that gave this tree its version."""
+    log = ["git", "log", "-1", "--format=%P", "-G^version = ", "--", "Cargo.toml"]
+    return subprocess.check_output(log, cwd=ROOT, text=True).split()[0]
+
+
 def tree_of(commit: str) -> Path:
     tree = ROOT / "target" / commit
     tree.mkdir(parents=True, exist_ok=True)
@@ -203,6 +207,7 @@ def main() -> None:
     parser.add_argument(
         "builds", nargs="*", metavar="LABEL=PROGRAM", help="variables may precede the program"
     )
+    parser.add_argument("--release", metavar="COMMIT", help="to compare with, in place of the last release")
     parser.add_argument("--rates", default="3000,15000", help="updates a second, with commas between them")
     parser.add_argument("--turns", type=int, default=7, help="at each rate")
     parser.add_argument("--seconds", type=float, default=2.0, help="of each turn")
@@ -210,7 +215,10 @@ def main() -> None:
     parser.add_argument("--dir", default="/var/tmp", help="a folder on the disk that is to be measured")
     options = parser.parse_args()
     commands = dict(build.split("=", 1) for build in options.builds)
-    commands = commands or {"release": compiled(tree_of(LAST_RELEASE)), "this": compiled(ROOT)}
+    commands = commands or {
+        "release": compiled(tree_of(options.release or last_release())),
+        "this": compiled(ROOT),
+    }
     rates = [int(rate) for rate in options.rates.split(",") for _ in range(options.turns)]
     generate = [*shlex.split(options.generate), "--seed", str(random.randrange(10**6))]
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
