@@ -1,7 +1,7 @@
 //! The threads that the clients of one process share. A *crew* has an event loop, which reads, takes calls and sends.
 //! While a client is so busy that its updates share packets, the crew's sending thread takes over its calls and sends.
 //!
-//! Waking a thread costs more than an update's own work, so a light load stays on one. journal/writer-threads.md has
+//! Waking a thread costs more than an update's own work, so a light load stays on one. journal/writer-hand-overs.md has
 //! the figures.
 
 use std::{
@@ -28,6 +28,8 @@ use crate::driver::{Driver, Turn};
 
 /// There is one for every two cores, up to this many. A loop that serves many clients wakes less often for each.
 const MAX_CREWS: usize = 8;
+/// One for every four cores, up to this many. The first is the loop.
+const MAX_READERS: usize = 2;
 
 static CREWS: Mutex<Vec<Weak<Crew>>> = Mutex::new(Vec::new());
 
@@ -81,7 +83,7 @@ impl Crew {
         if let Some(crew) = least_busy.filter(|_| crews.len() >= cores.div_ceil(2).min(MAX_CREWS)) {
             return Ok(crew);
         }
-        let crew = Arc::new(Self::start(std::env::var("QW_READERS").map_or(1, |n| n.parse().unwrap()))?);
+        let crew = Arc::new(Self::start((cores / 4).clamp(1, MAX_READERS))?);
         crews.push(Arc::downgrade(&crew));
         Ok(crew)
     }
@@ -99,8 +101,10 @@ impl Crew {
         Ok(crew)
     }
 
-    pub fn reader_of(&self, replica: u8) -> &runtime::Handle {
-        &self.readers[usize::from(replica) % self.readers.len()].0
+    /// Only a client that has the crew to itself may be too much for one reader.
+    pub fn reader_of(self: &Arc<Self>, replica: u8) -> &runtime::Handle {
+        let readers = if Arc::strong_count(self) == 1 { self.readers.len() } else { 1 };
+        &self.readers[usize::from(replica) % readers].0
     }
 
     pub fn new_bell(&self) -> Bell {
@@ -110,7 +114,7 @@ impl Crew {
     }
 
     /// Keeps the driver and its connections' tasks until its inbox is closed.
-    pub fn take_on(&self, driver: Arc<Driver>, tasks: JoinSet<()>) {
+    pub fn take_on(self: &Arc<Self>, driver: Arc<Driver>, tasks: JoinSet<()>) {
         let driver = RetireOnDrop(driver);
         self.reader_of(0).spawn(async move {
             let (_tasks, driver) = (tasks, driver);
