@@ -167,6 +167,11 @@ impl Handle {
         self.0.running.lock().as_ref().map(|(_, flusher)| flusher.progress())
     }
 
+    /// `None` once the replica has stopped.
+    pub(crate) fn set_machine_load(&self, load: f64) -> Option<()> {
+        self.0.running.lock().as_ref().map(|(_, flusher)| flusher.set_machine_load(load))
+    }
+
     pub(crate) fn usual_flush_ms(&self) -> u32 {
         self.0.running.lock().as_ref().map_or(0, |(_, flusher)| flusher.usual_flush().as_millis() as u32)
     }

@@ -25,9 +25,10 @@ use crate::{
     Handle, disk,
     dispatch::Dispatcher,
     event_loop::EventLoop,
-    marker, metrics,
+    machine_load, marker, metrics,
     moves::{self, Ousted},
     network,
+    own_cores::Places,
     settings::Agreement,
     watcher::Watcher,
     workers::{self, Workers},
@@ -112,6 +113,11 @@ pub struct Server {
 impl Server {
     /// Returns once the store is loaded and the replica listens.
     pub fn start(config: ReplicaConfig) -> Result<Self, Error> {
+        let places = Places::choose(config.entry().own_cores)?;
+        places.around(|| Self::start_in(places, config))
+    }
+
+    fn start_in(places: Places, config: ReplicaConfig) -> Result<Self, Error> {
         let credentials = Credentials::load(&config.bundle)?;
         let signer = Arc::new(Agreement::new(&config).signer().with_cores(workers::spare_cores()?));
         let roster = wire::stored_roster(&config.data).endorsed_by(&signer);
@@ -142,8 +148,12 @@ impl Server {
         let after_flush = dispatcher.clone();
         let records = image.channels.values().cloned().collect();
         let timings = metrics::Timings::default();
-        let flusher =
-            Flusher::start(store, move |actions| after_flush.perform(actions), timings.flush_observer());
+        let flusher = Flusher::start_placed(
+            store,
+            move || places.enter(&places.flushes),
+            move |actions| after_flush.perform(actions),
+            timings.flush_observer(),
+        );
         let mut machine = Replica::new(
             config.index,
             signer.clone(),
@@ -188,6 +198,7 @@ impl Server {
         // Among a thousand writers, each of a freeze's round trips would wait for a turn of every one.
         let (right_of_way, read) = (workers.right_of_way.clone(), replica.clone());
         let io = EventLoop::start("io", async move |stopped| {
+            places.enter(&places.io);
             tokio::spawn(
                 async move { right_of_way.watch(|wait| read.dispatcher().set_reading_wait(wait)).await },
             );
@@ -199,6 +210,7 @@ impl Server {
             if let Some(budget) = config.entry().disk_budget_mib {
                 tokio::spawn(disk::keep_to_budget(upkeep.clone(), config.data.clone(), budget));
             }
+            tokio::spawn(machine_load::follow(places.all, served.clone()));
             tokio::spawn(disk::watch(upkeep, served.clone()));
             tokio::select! {
                 () = network::serve(&config, credentials, (listener, writers), own_messages, &served, &directory) => {}

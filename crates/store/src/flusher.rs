@@ -70,6 +70,7 @@ struct Queue<T> {
     /// How often the thread has come back for more.
     rounds: u64,
     usual_flush: Duration,
+    machine_load: f64,
 }
 
 impl<T: Send + 'static> Flusher<T> {
@@ -77,6 +78,16 @@ impl<T: Send + 'static> Flusher<T> {
     /// for a thread that submits. `observe` sees each flush.
     pub fn start(
         store: Store,
+        done: impl FnMut(Drain<T>) + Send + 'static,
+        observe: impl FnMut(FlushReport) + Send + 'static,
+    ) -> Self {
+        Self::start_placed(store, || (), done, observe)
+    }
+
+    /// `place` runs first on the flushing thread. The witness's thread inherits what it sets, and no chore does.
+    pub fn start_placed(
+        store: Store,
+        place: impl FnOnce() + Send + 'static,
         done: impl FnMut(Drain<T>) + Send + 'static,
         observe: impl FnMut(FlushReport) + Send + 'static,
     ) -> Self {
@@ -92,12 +103,13 @@ impl<T: Send + 'static> Flusher<T> {
                 every_record: None,
                 rounds: 0,
                 usual_flush: Duration::ZERO,
+                machine_load: 0.0,
             }),
             filled: Condvar::new(),
             drained: Condvar::new(),
         });
         let theirs = shared.clone();
-        let thread = spawn("store-flush", move || theirs.flush_until_closed(store, done, observe));
+        let thread = spawn("store-flush", move || theirs.flush_until_closed(store, place, done, observe));
         Self { shared, thread: Some(thread) }
     }
 
@@ -135,6 +147,11 @@ impl<T: Send + 'static> Flusher<T> {
         self.shared.queue.lock().rounds
     }
 
+    /// The share of the cores' time that is in use. The higher it is, the further flushes are spaced out.
+    pub fn set_machine_load(&self, load: f64) {
+        self.shared.queue.lock().machine_load = load;
+    }
+
     pub fn usual_flush(&self) -> Duration {
         self.shared.queue.lock().usual_flush
     }
@@ -159,10 +176,12 @@ impl<T> Shared<T> {
     fn flush_until_closed(
         &self,
         mut store: Store,
+        place: impl FnOnce(),
         mut done: impl FnMut(Drain<T>),
         mut observe: impl FnMut(FlushReport),
     ) -> Result<()> {
         let chores = Chores::start(store.upkeep(), store.replica, store.witnesses.trusted_in.is_none());
+        place();
         let (mut writes, mut waiting, mut taken) = (Vec::new(), Vec::new(), 0);
         let mut counts = Vec::new();
         let (mut spacing, mut flush_time) = (Spacing::new(Instant::now()), FlushTime::new(Instant::now()));
@@ -181,9 +200,9 @@ impl<T> Shared<T> {
             std::mem::swap(&mut counts, &mut queue.counts);
             let mut every_record = queue.every_record.take();
             taken = queue.pending;
+            let next_batch_at = spacing.after(writes.len(), queue.machine_load, Instant::now());
             drop(queue);
 
-            let next_batch_at = spacing.after(writes.len(), Instant::now());
             let mut writes = writes.drain(..);
             for (place, count) in counts.drain(..).chain([0]).enumerate() {
                 if let Some((_, records)) = every_record.take_if(|(before, _)| *before == place) {

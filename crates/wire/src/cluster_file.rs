@@ -91,6 +91,11 @@ pub struct ReplicaEntry {
     pub trust_after_reboot: Option<bool>,
     /// Threads that check and sign, if not as many as suit the machine's cores.
     pub workers: Option<NonZeroU8>,
+    /// Keeps one core for the I/O thread and one for the flushes, which takes a fifth off the wait at a light load.
+    ///
+    /// It is off unless the replica has a cgroup partition of 8 cores to itself, since such a thread cannot leave a core
+    /// that another program takes. Turn it on where nothing else is busy on its cores. See journal/own-cores.md.
+    pub own_cores: Option<bool>,
     /// The most that its store may take, where it shares a disk.
     pub disk_budget_mib: Option<NonZeroU32>,
     /// This replica's own chain endpoint, in place of the cluster's.
@@ -129,6 +134,7 @@ impl ReplicaEntry {
             durable_witness: None,
             trust_after_reboot: None,
             workers: None,
+            own_cores: None,
             disk_budget_mib: None,
             chain: None,
         }
