@@ -37,6 +37,7 @@ pub(super) struct Pace {
     last_whole: Option<Time>,
     last_pass: Option<Time>,
     has_news: bool,
+    had_claims: bool,
 }
 
 impl Pace {
@@ -56,10 +57,12 @@ impl Pace {
             _ if is_busy => PER_CLAIM_WHILE_BUSY,
             _ => PER_CLAIM,
         };
-        if self.last_whole.is_some_and(|last| now < last + per_claim * claims as u32) {
+        // Even an empty plan goes through every coin.
+        let stays_empty = claims == 0 && !self.had_claims && self.change == Change::None;
+        if self.last_whole.is_some_and(|last| stays_empty || now < last + per_claim * claims as u32) {
             return Some(Pass::Prompt);
         }
-        (self.last_whole, self.change) = (Some(now), Change::None);
+        (self.last_whole, self.change, self.had_claims) = (Some(now), Change::None, claims > 0);
         Some(Pass::Whole)
     }
 }

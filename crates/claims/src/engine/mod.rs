@@ -32,7 +32,7 @@ use crate::tracker::strays::Strays;
 use crate::{Command, Report, Task};
 
 /// With the records that they replace, these fit a core's cache.
-const RECORDS_READ_AHEAD: usize = 32;
+pub(crate) const RECORDS_READ_AHEAD: usize = 32;
 /// Saving one costs nearly as much as saving all of a channel's, but updates wait for the whole of a command.
 const PREIMAGES_PER_COMMAND: usize = 128;
 /// A replica answers every look, however long it takes. But one that this process slept through is void after this.

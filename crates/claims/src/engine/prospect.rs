@@ -13,7 +13,7 @@ impl Engine {
     pub(crate) fn prospect(&self) -> Prospect {
         if !self.has_read_chain() {
             Prospect::Reading
-        } else if self.unclaimed() > 0 || self.undecided().next().is_some() {
+        } else if self.unclaimed() > 0 || self.each_undecided().next().is_some() {
             Prospect::Unfinished
         } else {
             Prospect::Finished
@@ -41,16 +41,21 @@ impl Engine {
 
     /// The channels, open or closed, with an HTLC that a close or a preimage could yet give us.
     pub(crate) fn undecided(&self) -> impl Iterator<Item = channel::ChannelName> {
+        BTreeSet::from_iter(self.each_undecided()).into_iter()
+    }
+
+    /// The same in no order, and some of them twice.
+    fn each_undecided(&self) -> impl Iterator<Item = channel::ChannelName> {
         let height = self.tracker.height();
         let open = self.forecast.exposure.channels().filter(move |(_, channel)| {
             matches!(channel.close, Close::Unconfirmed { .. }) && channel.may_become_ours(height)
         });
         let closed = self.channels.cases.iter().filter(move |(_, case)| height < case.undecided_until);
-        let in_other_history = self.other_records().filter(|record| {
+        let in_other_history = self.other_records().filter(move |record| {
             !self.channels.cases.contains_key(&record.id)
                 && Obligations::of_unspent(record, &[]).may_become_ours(height)
         });
         let ids = open.map(|(id, _)| id).chain(closed.map(|(id, _)| *id));
-        BTreeSet::from_iter(ids.chain(in_other_history.map(|record| record.id))).into_iter()
+        ids.chain(in_other_history.map(|record| record.id))
     }
 }

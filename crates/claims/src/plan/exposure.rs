@@ -1,12 +1,15 @@
 //! Every channel's obligations, with running sums, so that a change costs only the channel that it touches.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
 use std::ops::Range;
 
 use bitcoin::FeeRate;
 use channel::{ChannelName, NodeId};
 use policy::Prices;
 use quorum::Cover;
+use rustc_hash::FxHashMap;
 
 use crate::plan::distant::Distant;
 use crate::plan::obligations::{Close, Obligations, Title, count_batches, value_sat};
@@ -79,20 +82,30 @@ pub(crate) struct Sums {
 #[derive(Default)]
 pub(crate) struct Exposure {
     /// Only those that have HTLCs.
-    channels: BTreeMap<ChannelName, Obligations>,
+    channels: FxHashMap<ChannelName, Obligations>,
     /// Those of them that may have claims.
     closing: BTreeSet<ChannelName>,
-    /// Those that have HTLCs of ours, by the last block of each.
-    last_blocks: BTreeSet<(u32, ChannelName)>,
-    /// All of them, by [`first_need`]. Those above the `horizon` are `distant`, and the others near.
-    by_need: BTreeSet<(u32, ChannelName)>,
+    /// How many HTLCs of ours have each last block.
+    last_blocks: BTreeMap<u32, u64>,
     horizon: u32,
-    distant: Distant,
+    /// Keeping it in step costs more than all the rest, and only some claims need it. Making it takes as long as a
+    /// change of the rates.
+    order: OnceCell<Order>,
     rates: Rates,
     sums: Sums,
     /// Only those that have HTLCs.
     nodes: BTreeMap<NodeId, NodeExposure>,
     pub crowd: Crowd,
+}
+
+/// The channels by how soon they need a fee.
+#[derive(Default)]
+struct Order {
+    /// By [`first_need`]. Those above the horizon are `distant`, and the others near.
+    by_need: BTreeSet<(u32, ChannelName)>,
+    distant: Distant,
+    /// Those that have HTLCs of ours, by the last block of each.
+    by_last_block: BTreeSet<(u32, ChannelName)>,
 }
 
 #[derive(Default)]
@@ -165,23 +178,45 @@ fn first_need(channel: &Obligations, is_closing: bool) -> u32 {
 }
 
 impl Exposure {
+    fn order(&self) -> &Order {
+        self.order.get_or_init(|| {
+            let needs = self.channels().map(|(id, it)| (first_need(it, self.closing.contains(&id)), id, it));
+            let mut distant = Distant::default();
+            let by_need = BTreeSet::from_iter(needs.map(|(need, id, channel)| {
+                if need > self.horizon {
+                    distant.count(id.node, channel, self.rates, |sum, part| sum + part);
+                }
+                (need, id)
+            }));
+            let lasts = self.channels().flat_map(|(id, it)| it.last_blocks().map(move |last| (last, id)));
+            Order { by_need, distant, by_last_block: lasts.collect() }
+        })
+    }
+
+    /// For when no claim is pending.
+    pub fn drop_order(&mut self) {
+        self.order.take();
+    }
+
     pub fn near(&self) -> impl Iterator<Item = (ChannelName, &Obligations)> {
-        self.by_need.range(..(self.horizon + 1, ChannelName::MIN)).map(|(_, id)| (*id, &self.channels[id]))
+        let near = self.order().by_need.range(..(self.horizon + 1, ChannelName::MIN));
+        near.map(|(_, id)| (*id, &self.channels[id]))
     }
 
     pub fn distant(&self) -> &Distant {
-        &self.distant
+        &self.order().distant
     }
 
     pub fn set_height(&mut self, height: u32) {
         let new = height + RECEIVED_LEAD + LEISURELY;
         let old = std::mem::replace(&mut self.horizon, new);
+        let Some(Order { by_need, distant, .. }) = self.order.get_mut() else { return };
         let change: fn(u64, u64) -> u64 =
             if new > old { |sum, part| sum - part } else { |sum, part| sum + part };
         for (_, id) in
-            self.by_need.range((old.min(new) + 1, ChannelName::MIN)..(old.max(new) + 1, ChannelName::MIN))
+            by_need.range((old.min(new) + 1, ChannelName::MIN)..(old.max(new) + 1, ChannelName::MIN))
         {
-            self.distant.count(id.node, &self.channels[id], self.rates, change);
+            distant.count(id.node, &self.channels[id], self.rates, change);
         }
     }
 
@@ -197,6 +232,7 @@ impl Exposure {
         &self.nodes
     }
 
+    /// In no order.
     pub fn channels(&self) -> impl Iterator<Item = (ChannelName, &Obligations)> {
         self.channels.iter().map(|(id, channel)| (*id, channel))
     }
@@ -207,15 +243,15 @@ impl Exposure {
 
     /// Each channel with the last block of each HTLC of ours that leaves time for no more than a split, a close and a claim.
     pub fn nearly_expired(&self, height: u32) -> BTreeSet<(ChannelName, u32)> {
-        let near = self.last_blocks.range((height + 1, ChannelName::MIN)..(height + 4, ChannelName::MIN));
-        near.map(|(last, id)| (*id, *last)).collect()
+        if !self.has_last_block_in(height + 1..height + 4) {
+            return BTreeSet::new();
+        }
+        let near = (height + 1, ChannelName::MIN)..(height + 4, ChannelName::MIN);
+        self.order().by_last_block.range(near).map(|(last, id)| (*id, *last)).collect()
     }
 
     pub fn has_last_block_in(&self, heights: Range<u32>) -> bool {
-        self.last_blocks
-            .range((heights.start, ChannelName::MIN)..(heights.end, ChannelName::MIN))
-            .next()
-            .is_some()
+        self.last_blocks.range(heights).next().is_some()
     }
 
     /// Those that may have claims, or are about to.
@@ -234,6 +270,12 @@ impl Exposure {
         self.channels.get(&id).map(|channel| Sums::of(channel, self.rates)).unwrap_or_default()
     }
 
+    /// As [`quorum::read_ahead`], for the channels that are about to be set.
+    pub fn read_ahead(&self, ids: &[ChannelName]) {
+        let held = Vec::from_iter(ids.iter().filter_map(|id| self.channels.get(id)));
+        black_box(held.iter().flat_map(|it| it.htlcs.iter().take(4)).fold(0, |all, htlc| all ^ htlc.sat));
+    }
+
     /// Returns whether anything has changed.
     pub fn set(&mut self, id: ChannelName, new: Option<Obligations>, is_closing: bool) -> bool {
         let new = new.filter(|new| !new.htlcs.is_empty());
@@ -241,26 +283,50 @@ impl Exposure {
         if self.channels.get(&id) == new.as_ref() && (was_closing == is_closing || new.is_none()) {
             return false;
         }
-        if let Some(old) = self.channels.remove(&id) {
-            let need = first_need(&old, self.closing.remove(&id));
-            self.by_need.remove(&(need, id));
-            self.count(id.node, &old, need, |sum, part| sum - part);
-            old.last_blocks().for_each(|last| _ = self.last_blocks.remove(&(last, id)));
+        // The new ones first, so that no sum that both are in is dropped and made again.
+        if let Some(new) = &new {
+            self.count(id.node, new, |sum, part| sum + part);
         }
-        if let Some(new) = new {
-            let need = first_need(&new, is_closing);
-            self.closing.extend(is_closing.then_some(id));
-            self.by_need.insert((need, id));
-            self.count(id.node, &new, need, |sum, part| sum + part);
-            self.last_blocks.extend(new.last_blocks().map(|last| (last, id)));
-            self.channels.insert(id, new);
+        let has_htlcs = new.is_some();
+        let old = match new {
+            Some(new) => self.channels.insert(id, new),
+            None => self.channels.remove(&id),
+        };
+        if let Some(old) = &old {
+            self.count(id.node, old, |sum, part| sum - part);
+        }
+        if is_closing && has_htlcs {
+            self.closing.insert(id);
+        } else if was_closing {
+            self.closing.remove(&id);
+        }
+        let Some(Order { by_need, distant, by_last_block }) = self.order.get_mut() else { return true };
+        if let Some(old) = &old {
+            let need = first_need(old, was_closing);
+            by_need.remove(&(need, id));
+            old.last_blocks().for_each(|last| _ = by_last_block.remove(&(last, id)));
+            if need > self.horizon {
+                distant.count(id.node, old, self.rates, |sum, part| sum - part);
+            }
+        }
+        if let Some(new) = self.channels.get(&id) {
+            let need = first_need(new, is_closing);
+            by_need.insert((need, id));
+            by_last_block.extend(new.last_blocks().map(|last| (last, id)));
+            if need > self.horizon {
+                distant.count(id.node, new, self.rates, |sum, part| sum + part);
+            }
         }
         true
     }
 
-    fn count(&mut self, node: NodeId, channel: &Obligations, need: u32, change: fn(u64, u64) -> u64) {
-        if need > self.horizon {
-            self.distant.count(node, channel, self.rates, change);
+    fn count(&mut self, node: NodeId, channel: &Obligations, change: fn(u64, u64) -> u64) {
+        for last in channel.last_blocks() {
+            let htlcs = self.last_blocks.entry(last).or_default();
+            *htlcs = change(*htlcs, 1);
+            if *htlcs == 0 {
+                self.last_blocks.remove(&last);
+            }
         }
         let sums = Sums::of(channel, self.rates);
         self.sums.apply(change, sums);
@@ -284,15 +350,16 @@ impl Exposure {
         if std::mem::replace(&mut self.rates, rates) == rates {
             return false;
         }
-        let distant = self.by_need.range((self.horizon + 1, ChannelName::MIN)..);
-        self.distant.set_rates(distant.map(|(_, id)| &self.channels[id]), rates);
+        if let Some(Order { by_need, distant, .. }) = self.order.get_mut() {
+            let ids = by_need.range((self.horizon + 1, ChannelName::MIN)..);
+            distant.set_rates(ids.map(|(_, id)| &self.channels[id]), rates);
+        }
         self.sums = Sums::default();
-        for (node, own) in &mut self.nodes {
-            own.sums = Sums::default();
-            for (_, channel) in self.channels.range(node.channels()) {
-                own.sums.apply(|sum, part| sum + part, Sums::of(channel, rates));
-            }
-            self.sums.apply(|sum, part| sum + part, own.sums);
+        self.nodes.values_mut().for_each(|own| own.sums = Sums::default());
+        for (id, channel) in &self.channels {
+            let sums = Sums::of(channel, rates);
+            self.sums.apply(|sum, part| sum + part, sums);
+            self.nodes.entry(id.node).or_default().sums.apply(|sum, part| sum + part, sums);
         }
         true
     }

@@ -1,5 +1,6 @@
 //! Keeping the [`Exposure`] and the [`Ledger`] in step with the channels, the wallet and the market.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate};
@@ -7,7 +8,7 @@ use channel::ChannelName;
 use policy::{MassClose, Prices};
 use quorum::Time;
 
-use crate::engine::Engine;
+use crate::engine::{Engine, RECORDS_READ_AHEAD};
 use crate::plan::charges::Charges;
 use crate::plan::exposure::{Exposure, Rates};
 use crate::plan::grants::reserved_for_split;
@@ -72,9 +73,8 @@ impl Engine {
             return;
         }
         let mut round = forecast.round.take().unwrap_or_else(|| self.begin_round());
-        for id in round.left.drain(round.left.len().saturating_sub(round.per_step)..) {
-            self.count_obligations(id);
-        }
+        let step = round.left.split_off(round.left.len().saturating_sub(round.per_step));
+        self.count_all(&step);
         if round.left.is_empty() {
             self.end_round(round.began);
         } else {
@@ -82,7 +82,18 @@ impl Engine {
         }
     }
 
+    fn count_all(&mut self, ids: &[ChannelName]) {
+        for some in ids.chunks(RECORDS_READ_AHEAD) {
+            quorum::read_ahead(some.iter().filter_map(|id| self.channels.index.get(*id)).map(Arc::as_ref));
+            self.forecast.exposure.read_ahead(some);
+            some.iter().for_each(|id| self.count_obligations(*id));
+        }
+    }
+
     fn begin_round(&mut self) -> Round {
+        if self.pending.is_empty() {
+            self.forecast.exposure.drop_order();
+        }
         let left = self.channels.index.take_changed(usize::MAX);
         // No plan may rest on a part of the first.
         let steps = if self.forecast.as_of.is_some() { MOST_STEPS } else { 1 };
@@ -139,11 +150,8 @@ impl Engine {
             return;
         }
         // A claim is about to be granted the surplus, so the newest HTLCs cannot wait for the next round.
-        self.channels
-            .index
-            .take_changed(CHANNELS_PER_STEP)
-            .into_iter()
-            .for_each(|id| self.count_obligations(id));
+        let newest = self.channels.index.take_changed(CHANNELS_PER_STEP);
+        self.count_all(&newest);
         if !std::mem::take(&mut self.forecast.is_ledger_outdated) {
             return;
         }
