@@ -10,3 +10,5 @@
 **Cause.** The header and each entry were written one by one, and each write turns off a check that may have been the only one to fail.
 
 **Fix.** One transaction writes them all.
+
+**Since the journal lies in the datastore,** which has no transactions, the header says first that a recovery is under way, and a start that finds this recovers again. `a_recovery_survives_a_crash_between_any_two_rows` in `crates/cln/tests/scripted/journal.rs` plays that.

@@ -47,9 +47,15 @@ pub fn unseal() -> Result<()> {
 
 /// False if it is sealed for another bundle.
 pub fn fits(bundle: &str) -> Result<bool> {
-    let contents = fs::read(FILE).context("cannot read hsm_secret")?;
-    let (seal, _) = split(&contents);
-    Ok(seal.is_empty() || seal == seal_of(bundle))
+    read_seal().map(|seal| seal.is_empty() || seal == seal_of(bundle))
+}
+
+pub fn is_sealed() -> Result<bool> {
+    read_seal().map(|seal| !seal.is_empty())
+}
+
+fn read_seal() -> Result<Vec<u8>> {
+    Ok(split(&fs::read(FILE).context("cannot read hsm_secret")?).0.to_vec())
 }
 
 fn replace_seal(path: &Path, seal: &[u8]) -> Result<()> {

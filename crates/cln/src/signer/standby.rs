@@ -89,6 +89,16 @@ impl Node {
         }
     }
 
+    /// Peers close the channels that a node does not know, and the cluster could not tell of the unguarded ones.
+    pub(super) fn admit_empty_database(&self) -> Result<()> {
+        ensure!(
+            self.standby.is_none() || !secret::is_sealed()?,
+            "this standby's database is empty: give it the node's line `wallet=`. If the node's database is \
+             lost, run `quorumwatch-cln setup` with --no-standby"
+        );
+        Ok(())
+    }
+
     /// The other hosts wait for as long as this signer is heard.
     pub(super) async fn stop_if_hung(&self) {
         let Some(Standby { hung_after }) = self.standby else { return };

@@ -69,7 +69,11 @@ impl Node {
         let listing: Listing =
             rpc.channels(json!({})).await?.into_iter().map(|one| (one.id(), one)).collect();
         _ = self.lightningd.set(Lightningd { rpc, id: Point(id), settings });
+        tokio::spawn(self.stop_if_hung());
         let loaded = self.load_journal(&listing).await?;
+        if !loaded.is_stored && listing.is_empty() {
+            self.admit_empty_database()?;
+        }
         let (kept, need) = (loaded.preimages.clone(), self.need_of_cluster(&loaded));
         let is_tied = self.check_tie(&listing).await?;
         incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming, Arrival::Earlier));
@@ -91,7 +95,6 @@ impl Node {
         _ = self.started.set(());
         self.early.end();
         tokio::spawn(self.save_missed_preimages(kept));
-        tokio::spawn(self.stop_if_hung());
         tokio::spawn(self.do_chores());
         tokio::spawn(self.tell_tips());
         Ok(())

@@ -151,6 +151,7 @@ fn main() -> Result<()> {
         standby::a_marked_host_starts_only_with_a_majority,
         standby::a_hung_node_gives_way,
         standby::a_standby_on_an_old_database_resumes_nothing,
+        standby::a_standby_with_a_database_of_its_own_meets_no_peer,
         standby::a_standby_needs_the_nodes_own_secret_and_bundle,
         starts::a_later_line_for_a_daemon_is_refused,
         starts::a_first_start_fences_no_other_program,

@@ -116,6 +116,15 @@ pub fn a_standby_on_an_old_database_resumes_nothing(node: &mut Node) -> Result<(
     standby.refuses_to_start("the node's state is old")
 }
 
+pub fn a_standby_with_a_database_of_its_own_meets_no_peer(node: &mut Node) -> Result<()> {
+    node.add_unguarded()?;
+    node.start()?;
+    let mut standby = standby_of(node)?;
+    node.kill();
+    standby.database = Default::default();
+    standby.refuses_to_start("database is empty")
+}
+
 pub fn a_standby_needs_the_nodes_own_secret_and_bundle(node: &mut Node) -> Result<()> {
     node.start()?;
     let mut standby = node.other_host("standby")?;
