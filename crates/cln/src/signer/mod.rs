@@ -52,10 +52,11 @@ use crate::{
 };
 
 pub fn run() -> Result<()> {
-    // First, so that the socket outlasts the words of a refusal. `lightningd` ends with it.
     crate::release::admit_running()?;
     let mut requests = stock::inherited(3)?;
     let lightningd = requests.try_clone()?;
+    // `lightningd` ends with this socket, which must outlast the words of a refusal.
+    std::mem::forget(lightningd.try_clone()?);
     let notes = notes::NoteFile::open(Path::new(folder::NAME))?;
     // A restore may have opened it to others.
     std::fs::set_permissions(folder::NAME, Permissions::from_mode(0o700))
