@@ -77,7 +77,7 @@ With 600 nodes, and all processes on two cores, we played a surge, a partition a
 | Duties repeated, and updates that ended as unknown | Queues of 1 to 5 s were believed as 1 s | Up to 5 s is believed. A replica that stops is missed when its connection closes |
 | Ten pongs a second for one update | A replica was pinged again while its last ping stood in its queue | The next ping waits for the queue, up to 800 ms |
 
-The longest gap of a node was 28 and 61 s before, and 12 s with all four, which were not timed apart. The backlog was gone after 56 s, against 65 and 97.
+The longest gap of a node was 28 and 61 s before, and 12 and 27 s with all four, which were not timed apart. The backlog was gone after 56 and 72 s, against 65 and 97. The runs differ nearly as much as the builds do.
 On the virtual clock, with a round of 3 s, the last two cut the duties for an update from 1.49 to 1.07, and the pings only from 7.1 to 6.6 a second.
 We had guessed the second and third causes, and not the first, which did the most harm.
 

@@ -15,5 +15,5 @@ Repeats, pings and windows were also limited only for each writer, so a thousand
 
 Three more causes showed when each stalled writer printed what it knew, and all three are mended. See [a round that takes seconds](../crowd-queue.md#a-round-that-takes-seconds).
 
-**What is left.** With 600 nodes and all processes on two cores, the longest gap fell from 28 and 61 s to 12 s, in single runs. It now comes only after a heal or a resume, when 1,200 or 1,800 handshakes fall due together and the whole cell saves next to nothing for about 4 s.
+**What is left.** With 600 nodes and all processes on two cores, the longest gap was 28 and 61 s before, and 12 and 27 s after, on a crowded machine. In the run that was traced, it came only after a heal or a resume, when 1,200 or 1,800 handshakes fall due together and the whole cell saves next to nothing for about 4 s.
 Workers then give way to the reading thread at a low priority, and on shared cores they lose to the player too. A writer also cannot see its own reader's lateness, and takes it for a replica's silence.
