@@ -28,16 +28,15 @@ use crate::driver::{Driver, Turn};
 
 /// There is one for every two cores, up to this many. A loop that serves many clients wakes less often for each.
 const MAX_CREWS: usize = 8;
-/// One for every four cores, up to this many. The first is the loop.
-const MAX_READERS: usize = 2;
 
 static CREWS: Mutex<Vec<Weak<Crew>>> = Mutex::new(Vec::new());
 
 /// Its threads end when this is dropped.
 pub(crate) struct Crew {
     schedule: Arc<Schedule>,
-    /// Each ends when its sender is dropped.
-    readers: Vec<(runtime::Handle, oneshot::Sender<()>)>,
+    pub event_loop: runtime::Handle,
+    /// The loop ends when this is dropped.
+    _is_needed: oneshot::Sender<()>,
 }
 
 /// When each busy client next needs the sending thread, whose sleeps are finer than the loop's millisecond.
@@ -83,28 +82,19 @@ impl Crew {
         if let Some(crew) = least_busy.filter(|_| crews.len() >= cores.div_ceil(2).min(MAX_CREWS)) {
             return Ok(crew);
         }
-        let crew = Arc::new(Self::start((cores / 4).clamp(1, MAX_READERS))?);
+        let crew = Arc::new(Self::start()?);
         crews.push(Arc::downgrade(&crew));
         Ok(crew)
     }
 
-    fn start(readers: usize) -> io::Result<Self> {
-        let mut crew = Self { schedule: Arc::default(), readers: Vec::new() };
-        for _ in 0..readers {
-            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-            let (is_needed, ended) = oneshot::channel();
-            crew.readers.push((runtime.handle().clone(), is_needed));
-            thread::Builder::new().name("quorum-reader".to_owned()).spawn(move || runtime.block_on(ended))?;
-        }
+    fn start() -> io::Result<Self> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (_is_needed, ended) = oneshot::channel();
+        let crew = Self { schedule: Arc::default(), event_loop: runtime.handle().clone(), _is_needed };
+        thread::Builder::new().name("quorum-loop".to_owned()).spawn(move || runtime.block_on(ended))?;
         let schedule = crew.schedule.clone();
         thread::Builder::new().name("quorum-sender".to_owned()).spawn(move || schedule.give_turns())?;
         Ok(crew)
-    }
-
-    /// Only a client that has the crew to itself may be too much for one reader.
-    pub fn reader_of(self: &Arc<Self>, replica: u8) -> &runtime::Handle {
-        let readers = if Arc::strong_count(self) == 1 { self.readers.len() } else { 1 };
-        &self.readers[usize::from(replica) % readers].0
     }
 
     pub fn new_bell(&self) -> Bell {
@@ -114,9 +104,9 @@ impl Crew {
     }
 
     /// Keeps the driver and its connections' tasks until its inbox is closed.
-    pub fn take_on(self: &Arc<Self>, driver: Arc<Driver>, tasks: JoinSet<()>) {
+    pub fn take_on(&self, driver: Arc<Driver>, tasks: JoinSet<()>) {
         let driver = RetireOnDrop(driver);
-        self.reader_of(0).spawn(async move {
+        self.event_loop.spawn(async move {
             let (_tasks, driver) = (tasks, driver);
             take_turns(&driver.0).await
         });

@@ -96,12 +96,12 @@ impl Handle {
             };
             for stream in 0..if role.is_node() { STREAMS } else { 1 } {
                 let task = keep_stream(driver.clone(), replica, stream, dialer.clone(), states.clone());
-                tasks.spawn_on(task, crew.reader_of(replica));
+                tasks.spawn_on(task, &crew.event_loop);
             }
         }
         let backup_lamp = BackupLamp::default();
         if role.is_node() {
-            tasks.spawn_on(troubles::keep_reporting(driver.clone(), backup_lamp.clone()), crew.reader_of(0));
+            tasks.spawn_on(troubles::keep_reporting(driver.clone(), backup_lamp.clone()), &crew.event_loop);
         }
         let (weak, inbox) = (Arc::downgrade(&driver), Closing(driver.inbox.clone()));
         crew.take_on(driver, tasks);
