@@ -73,6 +73,8 @@ def test_fresh_addresses_outlast_a_restart_and_a_new_sweep_address(cleanup: Exit
 
     kinds = [payer.rpc("close", router.id)["type"], router.rpc("close", payee.id)["type"]]
     require(kinds == ["mutual"] * 2, f"the closes are {kinds}")
+    # The command returns before its broadcast.
+    until(lambda: len(cln.chain.rpc("getrawmempool")) == 2, "the broadcast")
     cln.mine(2)
     for end, address in zip(ends, addresses, strict=True):
         sat = paid_to(cln, script_of(address))

@@ -32,6 +32,8 @@ def test_their_channel_closes_cooperatively(cleanup: ExitStack, with_descriptor:
     cln.pay([other, funder], 1_000_000)
     until(lambda: not funder.channel(other)["htlcs"] and not other.channel(funder)["htlcs"], "the payment")
     require(funder.rpc("close", other.id, 10)["type"] == "mutual", "the close is forced")
+    # The command returns before its broadcast.
+    until(lambda: len(cln.chain.rpc("getrawmempool")) == 1, "the broadcast")
     cln.mine(2)
 
     ends = {"node": funder.channel(other), "second": other.channel(funder)}
