@@ -58,12 +58,13 @@ class Channel:
         we_fund: bool = False,
         limits: pb.ChannelLimits | None = None,
         their_dust_limit: int | None = None,
+        close_script: bytes = b"",
         fund: Callable[[int, bytes], Outpoint] | None = None,
     ) -> None:
         """`fund` pays an amount to a script. Without it, the funding counts as confirmed long ago."""
         self.cluster, self.sat, self.we_fund = cluster, sat, we_fund
         self.our_delay, self.their_delay, self.limits = our_delay, their_delay, limits
-        self.their_dust_limit = their_dust_limit
+        self.their_dust_limit, self.close_script = their_dust_limit, close_script
         keys = resent(cluster.writer.new_channel)
         self.id, self.node, self.next_point = keys.channel, keys.basepoints, keys.points[0]
         self.secrets = {name: os.urandom(32) for name in (*BASEPOINTS, "commitments")}
@@ -162,6 +163,7 @@ class Channel:
                 holder=pb.Party(keys=self.node, to_self_delay=self.our_delay),
                 counterparty=pb.Party(keys=self.peer, to_self_delay=self.their_delay),
                 limits=self.limits,
+                close_script=self.close_script,
             )
             ours.step.open.CopyFrom(params)
         return Draft(ours.step, ours.ours, theirs.theirs)
