@@ -38,6 +38,7 @@ mod stored_history;
 mod survivor;
 mod testimony;
 mod trail;
+mod trial;
 mod upkeep;
 mod values;
 mod witness;

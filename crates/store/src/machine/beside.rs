@@ -23,6 +23,16 @@ impl<Job: Send + 'static, Outcome: Send + 'static> Beside<Job, Outcome> {
     pub fn run(&self, job: Job, meanwhile: impl FnOnce()) -> Outcome {
         self.jobs.send(job).expect("the thread has panicked");
         meanwhile();
-        self.outcomes.recv().expect("the thread has panicked")
+        let start = std::time::Instant::now();
+        while crate::trial::on(crate::trial::SPIN) && start.elapsed().as_micros() < 150 {
+            if let Ok(outcome) = self.outcomes.try_recv() {
+                crate::trial::note(3, start);
+                return outcome;
+            }
+            thread::yield_now();
+        }
+        let outcome = self.outcomes.recv().expect("the thread has panicked");
+        crate::trial::note(3, start);
+        outcome
     }
 }
