@@ -110,5 +110,5 @@ pub fn start_writing(file: &File, offset: usize, len: usize) {
 }
 
 pub fn fixed_gap() -> Duration {
-    Duration::from_millis((BITS.load(Relaxed) >> 12).into())
+    Duration::from_millis((BITS.load(Relaxed) >> 12 & 15).into())
 }
