@@ -113,13 +113,7 @@ pub struct Server {
 impl Server {
     /// Returns once the store is loaded and the replica listens.
     pub fn start(config: ReplicaConfig) -> Result<Self, Error> {
-        let each: Option<usize> = std::env::var("QW_CORES").ok().map(|it| it.parse().unwrap());
-        if let Some(each) = each {
-            let mut set = rustix::thread::CpuSet::new();
-            (0..each).for_each(|n| set.set(usize::from(config.index) * each + n));
-            rustix::thread::sched_setaffinity(None, &set).unwrap();
-        }
-        let places = Places::choose(each.map(|_| true))?;
+        let places = Places::choose(config.entry().own_cores)?;
         places.around(|| Self::start_in(places, config))
     }
 

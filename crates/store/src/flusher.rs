@@ -69,7 +69,6 @@ struct Queue<T> {
     every_record: Option<(usize, Vec<Record>)>,
     /// How often the thread has come back for more.
     rounds: u64,
-    woken: Option<Instant>,
     usual_flush: Duration,
     machine_load: f64,
 }
@@ -103,7 +102,6 @@ impl<T: Send + 'static> Flusher<T> {
                 closing: false,
                 every_record: None,
                 rounds: 0,
- woken: None,
                 usual_flush: Duration::ZERO,
                 machine_load: 0.0,
             }),
@@ -133,7 +131,6 @@ impl<T: Send + 'static> Flusher<T> {
         let earlier = queue.writes.len();
         queue.writes.extend(writes);
         queue.waiting.extend(then);
-        if !queue.waiting.is_empty() { queue.woken.get_or_insert_with(Instant::now); }
         let count = queue.writes.len() - earlier;
         queue.counts.push(count);
         queue.pending += 1 + queue.writes[earlier..].iter().map(weight).sum::<usize>();
@@ -203,10 +200,7 @@ impl<T> Shared<T> {
             std::mem::swap(&mut counts, &mut queue.counts);
             let mut every_record = queue.every_record.take();
             taken = queue.pending;
-            let took_up = queue.woken.take().map_or_else(Instant::now, |at| crate::trial::note(0, at));
-            let (fixed, load) = (crate::trial::fixed_gap(), if crate::trial::on(crate::trial::BY_RATE) { 0.0 } else { queue.machine_load });
-            let next_batch_at = spacing.after(writes.len(), load, Instant::now());
-            let next_batch_at = if fixed.is_zero() { next_batch_at } else { Instant::now() + fixed };
+            let next_batch_at = spacing.after(writes.len(), queue.machine_load, Instant::now());
             drop(queue);
 
             let mut writes = writes.drain(..);
@@ -223,14 +217,12 @@ impl<T> Shared<T> {
                 store.append(writes.by_ref().take(count))?;
             }
             if store.needs_flush() {
-                let (start, bytes) = (crate::trial::note(1, took_up), store.unflushed_bytes());
+                let (start, bytes) = (Instant::now(), store.unflushed_bytes());
                 if !self.flush_when_there_is_room(&mut store, &chores)? {
                     break;
                 }
                 let took = start.elapsed();
-                let flushed = crate::trial::note(4, start);
                 done(waiting.drain(..));
-                crate::trial::note(5, flushed);
                 // A mark flushes only the witness, which shows nothing of the store's disk.
                 if bytes > 0 {
                     observe(FlushReport { took, bytes });
@@ -238,9 +230,7 @@ impl<T> Shared<T> {
                     probe_at = Instant::now() + PROBE_EVERY;
                 }
 
-                if !crate::trial::on(crate::trial::NO_SPACING) {
-                    thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
-                }
+                thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             } else {
                 done(waiting.drain(..));
             }

@@ -38,7 +38,6 @@ mod stored_history;
 mod survivor;
 mod testimony;
 mod trail;
-mod trial;
 mod upkeep;
 mod values;
 mod witness;

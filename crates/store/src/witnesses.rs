@@ -77,7 +77,7 @@ impl Witnesses {
     pub fn flush_log(&mut self, log: &mut Log, admitted: Incarnation) -> Result<(u64, Option<Result<()>>)> {
         let (before, may_vote) =
             (log.end().link, self.trusted_in.is_some() && self.standing == Standing::Admitted);
-        let frame = log.finish_only_frame()?.filter(|_| may_vote && !crate::trial::on(crate::trial::SERIAL));
+        let frame = log.finish_only_frame()?.filter(|_| may_vote);
         let Some(slot) = frame.and_then(|frame| self.durable.slot_for(before, frame, admitted)) else {
             return Ok((log.flush()?, None));
         };

@@ -350,17 +350,14 @@ impl Disk for Folder {
             }
         };
         let start = Instant::now();
-        use crate::trial::*;
-        let first = if on(DIRECT_LOG) { write_log_direct(|| self.segment_path(segment), segment, offset, bytes) } else { file.write_all_at(bytes, offset) };
-        let written = match first {
+        let written = match file.write_all_at(bytes, offset) {
             Err(cause) if may_be_bad_sector(&cause) => {
                 let (offset, blocks) = self.as_whole_blocks(segment, offset as usize, bytes)?;
                 file.write_all_at(&blocks, offset)
             }
             written => written,
         };
-        let flushed = written.and_then(|()| sync(file));
-        note(2, start);
+        let flushed = written.and_then(|()| file.sync_data());
         self.pace.log_flushed(start.elapsed());
         flushed.doing("flush the log in", &self.path)?;
         // An answer follows, and the next start would not find this write.

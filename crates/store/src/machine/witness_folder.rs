@@ -220,7 +220,7 @@ impl OpenFile {
     }
 
     fn flush(&self) -> Result<()> {
-        passing(crate::trial::sync(&self.file).doing("flush", &self.path))?;
+        passing(self.file.sync_data().doing("flush", &self.path))?;
         self.check_in_place()
     }
 
@@ -275,38 +275,11 @@ impl WitnessFile for DurableFile {
     }
 
     fn save_beside(&self, offset: usize, bytes: Vec<u8>, meanwhile: &mut dyn FnMut()) -> Result<()> {
-        use crate::trial::*;
-        if on(NO_WITNESS) {
-            meanwhile();
-            return self.open.write(offset, &bytes);
-        }
-        let mut bytes = bytes;
-        if on(ONE_THREAD | EARLY) {
-            bytes.resize(bytes.len().next_multiple_of(BLOCK), 0);
-            self.open.write(offset, &bytes)?;
-            start_writing(&self.open.file, offset, bytes.len());
-            bytes.clear();
-            if on(ONE_THREAD) {
-                meanwhile();
-                let start = std::time::Instant::now();
-                let flushed = self.open.flush();
-                note(3, start);
-                return flushed;
-            }
-        }
         let mut saver = self.saver.lock();
         let saver = saver.get_or_insert_with(|| {
             let open = self.open.clone();
-            let direct = open_direct(&open.path);
-            let save = move |(offset, bytes): (usize, Vec<u8>)| {
-                if bytes.is_empty() {
-                } else if on(DIRECT_WITNESS) {
-                    write_direct(&direct, offset as u64, [&bytes, &[]]).unwrap();
-                } else {
-                    open.write(offset, &bytes)?;
-                }
-                open.flush()
-            };
+            let save =
+                move |(offset, bytes): (_, Vec<u8>)| open.write(offset, &bytes).and_then(|()| open.flush());
             Beside::start("store-witness", save)
         });
         saver.run((offset, bytes), meanwhile)
