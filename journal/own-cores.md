@@ -42,11 +42,15 @@ Each replica had five cores in the rows that give it any. The hand-over is the t
 | the same, with direct writes | 1.53 (1.59), 3.50 (3.3–4.8) | 31 | |
 | the same, with the player on its own seven | 1.60 (1.64), 3.96 (3.5–6.0) | 27 | |
 
+Keeping the witness's thread on whichever core the flusher is on needs no core of anybody's own. It saved 7% of those threads' CPU, and left the wait as it was: 1.83 (1.94) against 1.82 (2.02). It is not kept.
+
 ## The choice
 
 `own_cores` is the bold row, and takes a fifth off both figures at 3,000 a second. Two fifths of that gain need the workers kept away, so it pays in full only where no other busy program shares the cores. At 15,000 three cores were too few for the workers, and the p99 rose by half.
 
-So it is on by itself only where the kernel says that the cores are the replica's alone, and there are at least eight. That is a cgroup partition with one process. An affinity mask shows nothing, since a pool's four replicas have the same one, and would all choose the same two cores. Choosing idle cores at run time was not built: at best it reaches the row with workers anywhere, whose p99 gains nothing.
+The setting itself, with five cores each, then took five turns of 2 s beside the yardstick. The p50 and p99 went from 2.06 and 4.60 (4.1–5.5) to 1.54 and 3.78 (3.7–4.3), and the replicas' CPU fell by 8%. The yardstick had 1.06 and 2.30.
+
+It is on by itself only where the kernel says that the cores are the replica's alone, and there are at least eight. That is a cgroup partition with one process. An affinity mask shows nothing, since a pool's four replicas have the same one, and would all choose the same two cores. Choosing idle cores at run time was not built: at best it reaches the row with workers anywhere, whose p99 gains nothing.
 
 It has not been timed on separate hosts, or on a kernel that spreads its threads. Much of the gain may belong to this one.
 

@@ -67,3 +67,37 @@ Own payments [no longer take a round](own-payments.md), the witness's place is c
 | | 0.85, 1.47 | 3.00, 8.87 | 21.4, 69.2 | 15.6, 48.7 |
 
 At 3,000 a second the writer's queue now takes no time, the p50 is 0.91 of 0.6.0's, and the p99 is level with it. That is still 2.3 and 2.0 times the yardstick. The third flush's answer takes 2.2 to 2.9 ms, and the signatures beside it 1.3 to 1.6, so the flushes are next. The replicas' CPU is 5 to 6% over 0.6.0's, which was not traced.
+
+## With one flush's wait
+
+Log and witness are now [flushed side by side](side-by-side.md). The writer was still as above. These are five turns of 2 s each at 3,000 updates a second on 10,000 channels, on a quiet host.
+
+| | p50 | p99, with the best and worst turn | the replicas' CPU, µs |
+| --- | --- | --- | --- |
+| the floor | 0.65 | 1.07 (1.0–1.2) | 326 |
+| the yardstick | 1.06 | 2.30 (2.2–2.5) | 1,265 |
+| by default | 2.06 | 4.60 (4.1–5.5) | 1,955 |
+| with [cores of their own](own-cores.md) | 1.54 | 3.78 (3.7–4.3) | 1,796 |
+
+Under steady load the p50 is 1.84. The third share takes 1.51 on average, and the check and the signatures 1.1 beside it.
+
+| on a replica, mean µs | by default | with cores of their own |
+| --- | --- | --- |
+| a batch's first write waits for the flusher | 419 | 261 |
+| appending | 24 | 13 |
+| the log's write and flush | 452 | 401 |
+| then waiting for the witness's | 133 | 32 |
+| hashing, encrypting, waking the witness's thread, and the witness in memory | 64 | 45 |
+| sending the answers | 57 | 39 |
+| *beside it:* a signature's wait for a worker, and its run | 100, 430 | |
+
+| thread | µs an update | running | waiting for a core |
+| --- | --- | --- | --- |
+| 40 workers | 802 | 6% | 3% |
+| 5 flushers | 411 | 25% | 23% |
+| 5 I/O threads | 351 | 21% | 15% |
+| 5 witnesses' threads | 218 | 13% | 19% |
+
+**The roofline has risen with the second file.** Two floors at once, which flush ten files on that disk, have a p50 of 0.77 where one has 0.62. So a yardstick with a witness would take about 1.2 ms, and 1.3 times the plain one leaves 0.17 ms for all else.
+
+**The p50 is 1.94 times the yardstick's, and 1.45 with cores of their own, against an aim of 1.3.** With no flush at all, the steady p50 is 1.32, or 1.25 times. So that aim cannot be met inside the replica alone. Of the 0.55 ms that flushing adds, half is the second file, and no other [way of writing](own-cores.md#other-ways-to-write) shortened it.

@@ -14,8 +14,8 @@ const MOST_WRITES_A_SECOND: f64 = 90_000.0;
 const LONGEST_GAP: Duration = Duration::from_millis(1);
 
 /// On a busy machine, they are spaced from this share of its cores' time on, and up to the longest gap at the next.
-const BUSY: f64 = 0.5;
-const FULL: f64 = 0.8;
+const BUSY: f64 = 0.6;
+const FULL: f64 = 0.85;
 const LONGEST_GAP_WHEN_BUSY: Duration = Duration::from_millis(3);
 /// More than one caller brings who awaits each answer. Spacing would only slow that one, and gather nothing.
 const LEAST_WRITES_A_SECOND_WHEN_BUSY: f64 = 4_500.0;
@@ -77,7 +77,7 @@ mod tests {
 
     #[test]
     fn a_busy_machine_spaces_flushes_further_unless_they_would_gather_nothing() {
-        assert_eq!(gaps([0.5, 0.65, 1.0, 0.2].map(|load| (9, load))), [0, 15, 30, 0]);
-        assert_eq!(gaps([(3, 1.0), (400, 0.55)]), [0, 10]);
+        assert_eq!(gaps([0.6, 0.725, 1.0, 0.2].map(|load| (9, load))), [0, 15, 30, 0]);
+        assert_eq!(gaps([(3, 1.0), (400, 0.65)]), [0, 10]);
     }
 }
