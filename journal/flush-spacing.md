@@ -6,7 +6,7 @@
 
 ## What each gap gains
 
-Five replicas and the player shared some cores of a machine that ran nothing else, and one disk. Designs took [turns of a second](own-cores.md#the-method), four or five each. A wait is the median turn's p50 and the worst, then the median p99 and its range, in ms. CPU is all of those cores', in µs for an update. Commit 57eddc3f has the switches.
+Five replicas and the player shared some cores of a machine that ran nothing else, and one disk. Designs took [turns of a second](own-cores.md#the-method), four or five each. A wait is the median turn's p50 and the worst, then the median p99 and its range, in ms. CPU is all of those cores', in µs for an update. Commit 0d100aa6 has the switches.
 
 | | 3,000 a second on 8 cores | CPU | flushes a second | 10,000 on 16 | CPU |
 | --- | --- | --- | --- | --- | --- |
