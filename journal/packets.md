@@ -62,6 +62,12 @@ A second cell, at 3,500 a second, went round A and G three times in each of two 
 
 B was dropped. Its p99 was worse in all three runs, and on the virtual clock the longest queue in a surge passed the test's limit, since only pings tell of all five queues. H, I and J gained nothing beyond the spread.
 
+## On separate machines
+
+One run on five hosts that were short of cores, with waits of 10 to 50 ms, **showed no gain**. At 15,000 a second an update cost 2,158 µs against 2,125, with other changes included. The packets that the hosts counted stayed at 36, and fell from 51 to 48 at 10,000.
+The three seem to miss their patience nearly always there, so all five are asked. Revocations without vouchers also put 85 µs of curve work on the reading threads.
+So a writer now goes back to vouchers while its duties take 6 ms more than the round trip. That is not measured. A patience that is not capped at 20 ms is the next thing to try.
+
 ## Wrong guesses
 
 - We took the bare acknowledgements for TCP's timer. It sends only 0.4 for an update. A profile shows that Linux sends the rest from `recv`, probably when two small segments have come with none going back, as a duty's answer and its share do.

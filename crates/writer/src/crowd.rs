@@ -15,6 +15,8 @@ const TURNS_TO_SPARE: u32 = 4500;
 const PAUSE_PER_TURN: Duration = Duration::from_nanos(700);
 /// A duty that takes longer than this, beyond the way, has met full cores.
 const UNQUEUED_DUTY: Duration = Duration::from_millis(2);
+/// One that takes this long has met cores that are scarcer than packets.
+const STARVED_DUTY: Duration = Duration::from_millis(6);
 /// About a round trip between zones.
 const LONGEST_PAUSE: Duration = Duration::from_millis(3);
 /// Updates that are further apart than this seldom share a packet, so a pause would only delay them.
@@ -65,7 +67,9 @@ impl Writer {
     pub(super) fn hold(&self) -> Option<Duration> {
         let hold = LONGEST_HOLD.max(self.pause_for_crowd() * 3);
         // Going to three at once is cheaper than waiting in vain, and then going to five.
-        let is_in_vain = self.link.is_thrifty() && 2 * SPARSE_GAP - self.crowd.density >= hold;
+        // But each of them multiplies, so where cores are short a voucher is worth more.
+        let has_cores = self.usual_wait() < self.link.peers.round_trip_to_majority() + STARVED_DUTY;
+        let is_in_vain = has_cores && self.link.is_thrifty() && 2 * SPARSE_GAP - self.crowd.density >= hold;
         (self.updates.is_brisk(self.link.now) || self.is_in_crowd() && !is_in_vain).then_some(hold)
     }
 
