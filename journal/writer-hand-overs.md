@@ -68,3 +68,7 @@ The p99 of a turn's first quarter is about twice the rest's at 15,000 a second, 
 - It is not more work. For the first 100 ms only 10 to 19 cores are mostly busy, beside a backlog, and later 20. Meanwhile the writer's two threads wait twice as long for a core.
 - An allocator that keeps freed pages shortened it in two runs, from 20.7 to 16.2 and from 20.5 to 14.7, but in the first the steady p99 fell as much.
 - Keeping every core awake with idle work made all waits far longer. This rate is close to the machine's top, so any backlog drains slowly.
+- With each worker on a core of its own, the backlog was gone after about 100 ms and not 200, and the first quarter's p99 was 18.8 against 36.6. That is one run of three turns.
+
+**The cause is not proven, and the aim of 1.2 is missed.** My guess is that this kernel packs threads that were idle onto few cores, and spreads them only as their load shows.
+The next trial would give every busy thread a core, the writer's too. Against that guess, the first version had hardly any such step.
