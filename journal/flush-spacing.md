@@ -22,3 +22,15 @@ Five replicas and the player shared some cores of a machine that ran nothing els
 - **Beyond 2 ms there is little left to save.** We expected more from the packets, but the I/O threads' CPU did not fall.
 - **At 10,000 a second it saves nothing,** since each flush already holds twenty updates.
 - **At 15,000 on 32 cores, two thirds busy, that rule cost 5% of the p50** (5.48 against 5.20) to save 1.5% of the CPU. So it now starts at 60%, where that load gets a gap shorter than its flush. The moved rule lies between the rows above, and was not timed by itself.
+
+## On a pool's hosts
+
+Five hosts with four replicas each then ran once with the witness after the log, and once with both changes, at the rule's first setting. **The hosts' CPU did not fall.** They were nearly full, and other changes came in between.
+
+| for an update, before and after | 10,000 a second | 15,000 a second |
+| --- | --- | --- |
+| flushes that reached a disk | 1.4, 1.1 | 0.7, 0.5 |
+| the flushing threads' CPU, µs | 330, 356 | 203, 219 |
+| the hosts' CPU, µs | 2,699, 2,594 | 2,125, 2,158 |
+
+So side by side with spacing costs those threads 8% more there, and the disks a quarter fewer flushes. Presumably a flush on those hosts already takes about as long as the gap. A gap that is a multiple of the flush's own time is the next thing to try.

@@ -40,7 +40,7 @@ With a sleep of 1 ms in place of each flush, as for a network disk for each file
 - **Side by side takes 12% more off on one disk, and 34% on separate slow ones,** where it is 1.07 times the wait with no witness. The aim was 1.05. It costs 9% more of the replicas' CPU at 3,000 a second, and 2% at 15,000.
 - **At 15,000 on one disk the runs cannot tell the designs apart.** Side by side has the worse median and the worse worst turn, so a small loss is not ruled out.
 - **The p50 is 2.05 times the yardstick's, against an aim of 1.3.** With no witness it would still be 1.75, so the rest does not lie in the witness.
-- [Later trials](own-cores.md) agree, and [spacing](flush-spacing.md) gives the CPU back on a busy machine. Direct writes and an early start gain nothing that shows, and the second needs unsafe code. One thread saves the CPU and may be the best on a busy shared disk. But its two cache flushes are in turn, and production has two disks.
+- [Later trials](own-cores.md) agree, and [spacing](flush-spacing.md) gives the CPU back on one busy machine, though not on a pool's hosts. Direct writes and an early start gain nothing that shows, and the second needs unsafe code. One thread saves the CPU and may be the best on a busy shared disk. But its two cache flushes are in turn, and production has two disks.
 
 ## Wrong guesses
 
@@ -69,6 +69,6 @@ Two judges were at fault too. The storms let a backup pass that lacked the votes
 
 | tried after the mends | result |
 | --- | --- |
-| 4,500 storms in which power cuts fall inside flushes, and half or all of the starts miss their witness | no failure. A late copy was taken 7 times, and refused 35 |
+| 4,000 storms in which power cuts fall inside flushes, and restarts miss their witness | no failure. A late copy was taken 14 times, and refused 27 |
 | 15,000 seeds of the store's crash test | no failure |
 | Real processes on ext4 images that drop unflushed writes: one disk dies before the other, witnesses are mounted late, disks are full or read-only, kills, and backups that lack a few frames | 50 rounds, each ending in service with no step lost and no operator. Over 100 starts took a copy |
