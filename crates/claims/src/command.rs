@@ -100,7 +100,7 @@ impl Command {
                 // A full disk may be slow to learn of closes, so it must hold no coins back.
                 beat.has_wallet &= !status.disk.is_full;
                 beat.chain.is_trusted = status.trust == Trust::Trusted;
-                tell_peers(replica, now, &Gossip::Beat(beat).encode());
+                replica.gossip_heartbeat(Gossip::Beat(beat).encode(), !beat.sending && !beat.punishing);
             }
         }
     }

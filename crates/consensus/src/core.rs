@@ -16,7 +16,7 @@ use signer::{Signer, Vote};
 use crate::{
     Action, Effects, Job,
     close::height::Height,
-    health::census::Census,
+    health::{census::Census, rest::Rest},
     job::{ReplyTo, Work},
     repair::{
         change_log::ChangeLog, fetcher::Want, missed::Missed, shipping::Shipping, turn::Turn,
@@ -65,6 +65,7 @@ pub(super) struct Core {
     pub epochs: FxHashMap<NodeId, EpochAllowance>,
     pub node_in_pings: NodeId,
     pub liveness: Liveness,
+    pub rest: Rest,
     /// Until then, more of the writer's requests are taken to be waiting in the socket.
     pub backlog_until: Time,
     /// Those whose last pong said that their disk is full.
@@ -143,6 +144,7 @@ impl Core {
             epochs: FxHashMap::default(),
             node_in_pings: NodeId::FIRST,
             liveness: Liveness::new(now),
+            rest: Rest::new(now),
             backlog_until: Time::ZERO,
             full_replicas: ReplicaSet::default(),
             tripped_replicas: ReplicaSet::default(),

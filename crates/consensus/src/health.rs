@@ -2,6 +2,7 @@
 
 pub(crate) mod census;
 pub(crate) mod hung;
+pub(crate) mod rest;
 pub(crate) mod rota;
 pub(crate) mod saving;
 pub(crate) mod status;

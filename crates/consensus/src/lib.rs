@@ -30,6 +30,7 @@ pub(crate) use self::repair::mender::RowCount;
 pub use self::{
     close::books::{Asker, Question},
     effects::{Action, Effects, Notice},
+    health::rest::RESTING_TICK,
     job::{Job, Outcome},
     membership::{
         exclusion::EXCLUDE_AFTER,
@@ -167,6 +168,7 @@ impl Replica {
     /// The shell must have checked [`Request::allowed_for`] the sender's role, and put a client's node in its head.
     pub fn receive(&mut self, now: Time, from: Address, message: Message) {
         self.core.now = now;
+        self.core.rest.hear(now, &message.body);
         if self.moves.tenancy != quorum::Tenancy::Holding {
             return self.receive_copy(from, message);
         }
@@ -213,17 +215,20 @@ impl Replica {
         messages.drain(..).for_each(|message| self.receive(now, from, message));
     }
 
-    /// To be called every few milliseconds.
+    /// To be called every few milliseconds, or every [`RESTING_TICK`] while it [rests](Replica::is_resting).
     pub fn tick(&mut self, now: Time) {
         self.core.now = now;
-        self.tend_marks();
-        self.tick_roles(now);
+        if self.take_tick() {
+            self.tend_marks();
+            self.tick_roles(now);
+        }
     }
 
     fn tick_roles(&mut self, now: Time) {
+        self.core.now = now;
+        let pings = self.take_ping();
         let core = &mut self.core;
-        core.now = now;
-        if core.liveness.take_ping(now) {
+        if pings {
             core.turn_to_next_node();
             replicas().for_each(|peer| core.ask(peer, core.run, Request::Ping));
             if self.unborn.is_some() {
@@ -317,6 +322,7 @@ impl Replica {
         if self.core.turn.end(self.core.now, !self.core.trusted.every_channel()) {
             self.core.work_now(self.core.reply_to(Address::Replica(self.core.index), 0), Work::NextTurn);
         }
+        self.follow_rest();
         &mut self.core.effects
     }
 

@@ -58,6 +58,7 @@ impl Replica {
                 }
                 self.pong(reply)
             }
+            Request::Nudge => core.rest.wake(core.now),
             Request::Stance => self.moves.tell_stance(core, reply),
             Request::Decide(decision) => self.decide(reply, decision),
             Request::Prove(_) => core.answer_now(reply, Answer::Behind),

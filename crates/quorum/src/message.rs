@@ -143,6 +143,8 @@ pub enum Request {
     } = 19,
     /// Between chain watchers. Not answered.
     Gossip(Vec<u8>) = 20,
+    /// The sender has work or news, so its peer is not to rest. Not answered.
+    Nudge = 110,
     SignAnnouncement {
         channel: ChannelName,
         announcement: Box<Announcement>,

@@ -112,6 +112,7 @@ impl Request {
             | Self::Page { .. }
             | Self::Rejoined(..)
             | Self::Stance
+            | Self::Nudge
             | Self::Gossip(_) => role == Role::Replica,
         }
     }

@@ -11,7 +11,7 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use tracing::{error, info, warn};
 use walkdir::WalkDir;
 
-use crate::Handle;
+use crate::{Handle, step};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Three seconds. Checks are counted, not timed, so that a pause of the whole process is no hang.
@@ -27,7 +27,7 @@ pub(crate) async fn keep_to_budget(upkeep: Arc<Upkeep>, data: PathBuf, budget_mi
         let files = WalkDir::new(&data).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
         let Ok(used) = spawn_blocking(|| files.map(|file| file.blocks() * 512).sum()).await else { return };
         upkeep.set_budget(u64::from(budget_mib.get()) << 20, used);
-        tokio::time::sleep(MEASURE_EVERY).await;
+        step::next(MEASURE_EVERY).await;
     }
 }
 
@@ -95,6 +95,6 @@ pub(crate) async fn watch(upkeep: Arc<Upkeep>, replica: Handle) {
             replica.rewrite_records().await;
             rewrite_in = CHECKS_BETWEEN_REWRITES;
         }
-        tokio::time::sleep(CHECK_EVERY).await;
+        step::next(CHECK_EVERY).await;
     }
 }

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use quorum::{Address, Message, Snapshot, Status, Time};
 use signer::Signer;
 use store::{Flusher, HistoryReader};
+use tokio::sync::Notify;
 
 use crate::{dispatch::Dispatcher, metrics::Timings, settings::Agreement};
 
@@ -47,6 +48,7 @@ struct Shared {
     history: Weak<HistoryReader>,
     timings: Timings,
     started: Instant,
+    rest_ended: Notify,
 }
 
 impl Handle {
@@ -67,6 +69,7 @@ impl Handle {
             history,
             timings,
             started: Instant::now(),
+            rest_ended: Notify::new(),
         }))
     }
 
@@ -77,7 +80,9 @@ impl Handle {
         let mut running = self.0.running.lock();
         let (machine, flusher) = running.as_mut()?;
         let began = self.0.started.elapsed();
+        let was_resting = machine.is_resting();
         let result = step(machine, began);
+        let may_have_rested = was_resting || machine.is_resting();
         let Effects { writes, now, after_flush } = machine.effects();
         // Still under the lock, so that the log has the machine's order and no answer overtakes a write.
         self.0.dispatcher.watcher.written(writes);
@@ -90,6 +95,9 @@ impl Handle {
         }
         #[expect(clippy::drain_collect, reason = "the machine's list keeps its memory")]
         let mut now: Vec<_> = now.drain(..).collect();
+        if may_have_rested && !machine.is_resting() {
+            self.0.rest_ended.notify_one();
+        }
         let held = self.0.started.elapsed() - began;
         // Work that goes on in the next turn would else take the lock again before a waiting thread woke.
         if now.iter().any(|action| matches!(action, Action::Run(job) if job.is_next_turn())) {
@@ -104,6 +112,10 @@ impl Handle {
         }
         self.0.timings.lock_hold.observe(held.as_secs_f64());
         Some(result)
+    }
+
+    pub(crate) async fn end_of_rest(&self) {
+        self.0.rest_ended.notified().await
     }
 
     pub(crate) fn timings(&self) -> &Timings {

@@ -25,6 +25,7 @@ mod right_of_way;
 mod routes;
 mod server;
 mod settings;
+mod step;
 mod successors;
 mod watcher;
 mod workers;

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use consensus::{Fitness, REVIEW_MOVES_EVERY};
 use quorum::{Greeting, Placement, Roster, Tenancy};
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{sync::watch, task::spawn_blocking};
 use tracing::{info, warn};
 use wire::{
     AWAIT_DRAIN_FILE, DRAIN_FILE, Directory, EXIT_REFUSED, EXIT_SUPERSEDED, Greeter, Member, Referee,
@@ -13,7 +13,7 @@ use wire::{
 
 use crate::{Handle, metrics::unready};
 
-const CHECK_FITNESS_EVERY: Duration = Duration::from_millis(250);
+const CHECK_FITNESS_EVERY: Duration = Duration::from_millis(200);
 
 /// Why a process has no slot to serve.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -110,7 +110,7 @@ pub(crate) async fn follow(
             if is_refused {
                 return Some(Ousted::Refused { accepted: roster.placement(config.index).generation });
             }
-            sleep(REVIEW_MOVES_EVERY).await;
+            crate::step::next(REVIEW_MOVES_EVERY).await;
         }
     };
     tokio::select! {
@@ -123,7 +123,7 @@ pub(crate) async fn follow(
 async fn watch_readiness(replica: &Handle, fitness: &watch::Sender<Fitness>) {
     while let Some(status) = replica.status() {
         fitness.send_modify(|fitness| fitness.is_ready = unready(&status).is_empty());
-        sleep(CHECK_FITNESS_EVERY).await;
+        crate::step::next(CHECK_FITNESS_EVERY).await;
     }
 }
 
@@ -133,6 +133,6 @@ async fn watch_files(data: &Path, fitness: &watch::Sender<Fitness>) {
         let paths = [DRAIN_FILE, AWAIT_DRAIN_FILE].map(|file| data.join(file));
         let Ok([drains, awaits]) = spawn_blocking(|| paths.map(|path| path.exists())).await else { return };
         fitness.send_modify(|fitness| (fitness.is_draining, fitness.may_repair) = (drains, !awaits));
-        sleep(CHECK_FITNESS_EVERY).await;
+        crate::step::next(CHECK_FITNESS_EVERY).await;
     }
 }

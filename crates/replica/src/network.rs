@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use consensus::Action;
+use consensus::{Action, RESTING_TICK};
 use parking_lot::Mutex;
 use quorum::{Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
 use tokio::{net::TcpListener, runtime, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
@@ -14,10 +14,10 @@ use wire::{
     Connection, Credentials, Deframer, Dialer, FrameError, Link, Member, Pace, Purpose, ReplicaConfig, Rota,
 };
 
-use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement, successors};
+use crate::{Handle, handle::Load, lanes::new_client, routes::Route, settings::Agreement, step, successors};
 
 const TICK: Duration = Duration::from_millis(5);
-const LOG_TRUST_EVERY: Duration = Duration::from_millis(250);
+const LOG_TRUST_EVERY: Duration = Duration::from_millis(200);
 /// Own messages fed back at a time, about as many as one read from a socket gives.
 const OWN_BATCH: usize = 128;
 /// Pages of channels or events, or decisions, for one read from a socket, which could hold thousands of such requests.
@@ -291,9 +291,17 @@ async fn feed_back(replica: Handle, index: u8, mut own_messages: mpsc::Receiver<
 async fn tick(replica: Handle) {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut stalled = false;
+    let (mut stalled, mut is_resting) = (false, false);
     loop {
-        ticks.tick().await;
+        if std::mem::take(&mut is_resting) {
+            tokio::select! {
+                () = step::next(RESTING_TICK) => {}
+                () = replica.end_of_rest() => {}
+            }
+            ticks.reset();
+        } else {
+            ticks.tick().await;
+        }
         let was_stalled = std::mem::replace(&mut stalled, replica.load() == Load::Stalled);
         match (was_stalled, stalled) {
             (false, true) => warn!("the disk is far behind, so every request is refused"),
@@ -303,6 +311,7 @@ async fn tick(replica: Handle) {
                 machine.set_clock(UNIX_EPOCH.elapsed().unwrap_or_default());
                 machine.set_reading_wait(replica.dispatcher().reading_wait());
                 machine.tick(now);
+                is_resting = machine.is_resting();
             })),
         }
     }
@@ -337,7 +346,7 @@ async fn log_trust(replica: Handle) {
             Trust::Doubted { blank, awaiting, .. } => info!(blank, ?awaiting, "doubted, and rejoining"),
         }
         logged = Some((status.birth, status.trust, status.recovery.awaits_replace));
-        tokio::time::sleep(LOG_TRUST_EVERY).await;
+        step::next(LOG_TRUST_EVERY).await;
     }
 }
 

@@ -39,9 +39,8 @@ impl Kind {
     pub fn of(message: &Message) -> Self {
         use quorum::{Answer as A, Body::*, Request as R};
         match &message.body {
-            Request(R::Ping | R::Gossip(_) | R::Lineage) | Answer(A::Pong { .. } | A::Lineage(_)) => {
-                Self::Ping
-            }
+            Request(R::Ping | R::Nudge | R::Gossip(_) | R::Lineage)
+            | Answer(A::Pong { .. } | A::Lineage(_)) => Self::Ping,
             Request(R::Promise(_) | R::Announce(_)) | Answer(A::Epochs { .. }) => Self::Epoch,
             Request(R::Read { .. } | R::ListValues { .. }) | Answer(A::Tip { .. } | A::ValuePage { .. }) => {
                 Self::Read

@@ -37,6 +37,10 @@ pub(crate) struct Listings {
 }
 
 impl Listings {
+    pub fn is_idle(&self) -> bool {
+        self.asked.is_empty()
+    }
+
     pub fn ask(&mut self, asker: Asker, question: Question) {
         if self.asked.len() < MAX_ASKERS {
             self.asked.push_back((asker, question));

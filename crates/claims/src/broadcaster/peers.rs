@@ -102,11 +102,15 @@ impl Peers {
             // It was this process that slept, so it knows as little as one that has just started.
             self.started = now;
         }
-        let due = has_news || self.beat.is_none_or(|beat| now >= beat + BEAT_EVERY);
+        let due = has_news || now >= self.next_beat();
         if due {
             self.beat = Some(now);
         }
         due
+    }
+
+    pub fn next_beat(&self) -> Time {
+        self.beat.map_or(Time::ZERO, |beat| beat + BEAT_EVERY)
     }
 
     /// When this process started, or last woke from a pause.

@@ -202,7 +202,20 @@ impl Engine {
         }
     }
 
-    /// To be called after each batch of events, and at least every 20 ms.
+    /// If only recurring work is left, no tick is needed until then, unless an event or a record comes.
+    pub fn idle_until(&self) -> Option<Time> {
+        let is_idle = self.pending.is_empty()
+            && self.looks.is_empty()
+            && self.channels.cases.is_empty()
+            && self.channels.knows_every_close()
+            && !self.channels.index.has_changed()
+            && self.wallet.is_ready()
+            && self.listings.is_idle();
+        let tracker = self.tracker.idle_until(self.now).filter(|_| is_idle)?;
+        Some(tracker.min(self.peers.next_beat()).min(self.forecast.next_step))
+    }
+
+    /// To be called after each batch of events, and at least every 20 ms unless it is [idle](Engine::idle_until).
     pub fn tick(&mut self, now: Time) {
         self.now = now;
         let has_news = self.gauge.read_node(self.tracker.market(now));

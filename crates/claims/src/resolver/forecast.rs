@@ -45,7 +45,7 @@ pub(crate) struct Forecast {
     /// The exposure counts every record that had come by then.
     pub as_of: Option<Time>,
     round: Option<Round>,
-    next_step: Time,
+    pub next_step: Time,
 }
 
 impl Forecast {

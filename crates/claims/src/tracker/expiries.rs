@@ -102,6 +102,10 @@ pub(crate) struct AtRisk {
 }
 
 impl Expiries {
+    pub fn is_idle(&self) -> bool {
+        self.near.is_empty()
+    }
+
     pub fn forget(&mut self, id: ChannelName) {
         self.near.remove(&id);
         self.ages.forget(id);

@@ -120,6 +120,15 @@ impl Follower {
         })
     }
 
+    /// For a replica with no claim. A poll that is out ends in an event.
+    pub fn next_idle_poll(&self) -> Time {
+        match self.poll {
+            Poll::Due => Time::ZERO,
+            Poll::EndedAt(at) => at + IDLE_POLL_EVERY,
+            Poll::RunningSince(_) => Time::MAX,
+        }
+    }
+
     pub fn poll_failed(&mut self, now: Time, failure: &Failure) {
         let since = match (&self.contact, self.poll) {
             (&Contact::Failed { lacks_block_since: Some(since), .. }, _) | (_, Poll::RunningSince(since)) => {

@@ -88,6 +88,10 @@ impl Index {
         self.changed.extend(entry.note_change());
     }
 
+    pub fn has_changed(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     /// At most so many.
     pub fn take_changed(&mut self, most: usize) -> Vec<ChannelName> {
         let ids = self.changed.split_off(self.changed.len().saturating_sub(most));

@@ -95,6 +95,15 @@ impl Tracker {
         self.follower.is_reachable(now)
     }
 
+    /// The next poll, if nothing else is to be done.
+    pub fn idle_until(&self, now: Time) -> Option<Time> {
+        let is_idle = self.believed_height(now).is_some()
+            && !self.told.is_new
+            && self.reviews.is_idle()
+            && self.expiries.is_idle();
+        is_idle.then(|| self.follower.next_idle_poll())
+    }
+
     /// How long the node takes over its simplest call.
     pub fn node_delay(&self) -> Duration {
         self.follower.delay

@@ -35,6 +35,12 @@ pub(crate) struct Reviews {
     running: usize,
 }
 
+impl Reviews {
+    pub fn is_idle(&self) -> bool {
+        self.planned.is_empty()
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Review {
     /// `None` while its look is out.

@@ -105,6 +105,10 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
+    pub fn is_idle(&self) -> bool {
+        self.active.is_empty()
+    }
+
     pub fn queue(&mut self, id: ChannelName, purpose: Purpose, phase: Phase) {
         self.window(purpose, &phase).waiting.push_back((id, purpose, phase));
     }

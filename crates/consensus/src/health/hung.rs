@@ -22,6 +22,7 @@ pub(crate) fn needs_no_disk(request: &Request) -> bool {
         request,
         Request::Ping
             | Request::Status
+            | Request::Nudge
             | Request::Stance
             | Request::Gossip(_)
             | Request::Look { trusted_only: false, .. }

@@ -16,13 +16,14 @@ impl Saving {
         if doubts_channels { self.rejoining.insert(replica) } else { self.rejoining.remove(replica) }
     }
 
+    pub fn takes_updates(&self, core: &Core, one: u8) -> bool {
+        core.liveness.is_serving(one, core.now)
+            && !core.full_replicas.contains(one)
+            && !self.rejoining.contains(one)
+    }
+
     pub fn tick(&mut self, core: &mut Core) {
-        let takes_updates = |one: &u8| {
-            core.liveness.is_serving(*one, core.now)
-                && !core.full_replicas.contains(*one)
-                && !self.rejoining.contains(*one)
-        };
-        let is_saving = replicas().filter(takes_updates).count() >= MAJORITY;
+        let is_saving = replicas().filter(|one| self.takes_updates(core, *one)).count() >= MAJORITY;
         if std::mem::replace(&mut self.told, is_saving) != is_saving {
             core.effects.now.push(Action::Notify(Notice::Saving(is_saving)));
         }

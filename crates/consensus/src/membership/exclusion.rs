@@ -18,7 +18,7 @@ pub const EXCLUDE_AFTER: Duration = Duration::from_secs(600);
 /// The command repeats itself until the exclusion holds. One that was given up must not strike at a later absence.
 const ORDER_KEEPS: Duration = Duration::from_secs(1);
 /// How long a peer must have been silent for this replica to let others retire it.
-const UNHEARD_AFTER: Duration = Duration::from_millis(500);
+pub(crate) const UNHEARD_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) struct Exclusion {
     pub delay: Duration,
@@ -80,6 +80,8 @@ impl Exclusion {
             if absence.life != life || !core.liveness.is_quiet(peer, core.now) {
                 *absence = Absence { life, length: Duration::ZERO };
             }
+            // Or the gaps between a rest's pings could add up.
+            absence.length = absence.length.min(core.liveness.silence(peer, core.now));
         }
         let unheard = self.unheard(core);
         let present = core.peers().filter(|peer| !unheard.contains(*peer));

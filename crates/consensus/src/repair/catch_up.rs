@@ -4,7 +4,9 @@ mod frees;
 
 use std::{mem, time::Duration};
 
-use quorum::{Cursor, LONGEST_DELAY, Listing, Load, MAJORITY, REPLICAS, RecordId, Request, Time, doubled};
+use quorum::{
+    Cursor, LONGEST_DELAY, Listing, Load, MAJORITY, PING_EVERY, REPLICAS, RecordId, Request, Time, doubled,
+};
 
 use self::frees::Frees;
 use crate::{
@@ -19,7 +21,6 @@ use crate::{
 
 /// With this replica they are a majority, so between them they hold everything saved.
 const FOLLOWED: usize = MAJORITY - 1;
-const LIST_EVERY: Duration = Duration::from_millis(50);
 const FIRST_TIMEOUT: Duration = Duration::from_millis(250);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// While a socket has a backlog, the next read comes sooner than this.
@@ -162,8 +163,9 @@ impl CatchUp {
         let Some((_, asked_at)) = peer.asked.take_if(|(asked, _)| *asked == id) else { return };
         (peer.list_at, peer.listed_as_of) = (core.now, None);
         if source::is_last(&listing, peer.cursor) {
-            (peer.list_at, peer.doubted_at) =
-                (asked_at + LIST_EVERY, (!listing.complete).then_some(core.now));
+            // With the next ping, so that they share a packet.
+            peer.list_at = core.liveness.next_ping().min(asked_at + PING_EVERY);
+            peer.doubted_at = (!listing.complete).then_some(core.now);
             peer.listed_as_of = Some(peer.current_as_of.after(asked_at, listing.complete));
         }
         (peer.cursor, peer.timeouts) = (listing.next, 0);
@@ -241,7 +243,8 @@ impl CatchUp {
             let peer = &mut self.peers[usize::from(replica)];
             peer.current_as_of = peer.listed_as_of.take().unwrap_or(peer.current_as_of);
             let may_be_arriving = peer.asked.is_some() && core.liveness.is_sending(replica, now);
-            if peer.list_at <= now && !may_be_arriving {
+            let awaits_ping = core.rest.is_resting && core.liveness.next_ping() < now + PING_EVERY;
+            if peer.list_at <= now && !may_be_arriving && !awaits_ping {
                 peer.timeouts = peer.timeouts.saturating_add(peer.asked.is_some().into());
                 let id = core.next_id();
                 peer.asked = Some((id, now));

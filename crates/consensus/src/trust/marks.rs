@@ -25,7 +25,7 @@ use crate::{
 
 pub(crate) struct Marks {
     /// `None` without a bucket.
-    period: Option<Duration>,
+    pub period: Option<Duration>,
     lease: Lease,
     /// As last read or written. `None` while a put leaves that open, and before the first read.
     object: Option<Object>,

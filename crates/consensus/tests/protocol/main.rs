@@ -44,6 +44,7 @@ mod recording;
 mod rejoining;
 mod replacing;
 mod reserve;
+mod resting;
 mod resumptions;
 mod returns;
 mod shipping;

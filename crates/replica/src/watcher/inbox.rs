@@ -9,6 +9,8 @@ use parking_lot::{Condvar, Mutex};
 use quorum::{Channel, Write};
 use rustc_hash::FxHashMap;
 
+use super::TICK;
+
 /// Heartbeats beyond this are dropped. The engine itself limits its looks and tasks.
 const MAX_NOTICES: usize = 4096;
 
@@ -25,14 +27,21 @@ pub(super) struct Mail {
     pub notices: Vec<Notice>,
     pub reports: Vec<Report>,
     pub is_stopping: bool,
+    /// The watcher waits for longer than a record may.
+    is_dozing: bool,
 }
 
 impl Inbox {
-    /// Must be called in the order of the writes. It wakes nobody, as it is on the path of every update.
+    /// Must be called in the order of the writes. It is on the path of every update, so it wakes only a watcher that
+    /// has had nothing to do.
     pub fn written(&self, writes: &[Write]) {
         let mut records = writes.iter().filter_map(|write| write.channel.as_ref()).peekable();
         if records.peek().is_some() {
-            self.mail.lock().records.extend(records.map(|record| (record.id, record.clone())));
+            let mut mail = self.mail.lock();
+            mail.records.extend(records.map(|record| (record.id, record.clone())));
+            if mem::take(&mut mail.is_dozing) {
+                self.arrived.notify_one();
+            }
         }
     }
 
@@ -55,10 +64,12 @@ impl Inbox {
         self.mail.lock().is_stopping
     }
 
-    /// Waits up to `patience` for anything but records.
-    pub(super) fn take(&self, patience: Duration) -> Mail {
+    /// Waits a [`TICK`] for anything but records, or as long as the watcher is `idle` for anything at all.
+    pub(super) fn take(&self, idle: Duration) -> Mail {
         let mut mail = self.mail.lock();
         if mail.notices.is_empty() && mail.reports.is_empty() && !mail.is_stopping {
+            mail.is_dozing = idle > TICK && mail.records.is_empty();
+            let patience = if mail.is_dozing { idle } else { TICK };
             self.arrived.wait_for(&mut mail, patience);
         }
         mem::take(&mut mail)

@@ -109,8 +109,11 @@ fn watch(
     tools: &Arc<Tools>,
 ) {
     let started = Instant::now();
+    let mut had_records = true;
     loop {
-        let mail = tools.inbox.take(TICK);
+        let idle_until = engine.idle_until().filter(|_| !had_records).unwrap_or_default();
+        let mail = tools.inbox.take(idle_until.saturating_sub(started.elapsed()));
+        had_records = !mail.records.is_empty();
         if mail.is_stopping {
             return;
         }
