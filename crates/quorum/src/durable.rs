@@ -258,7 +258,8 @@ impl Change {
             Self::Settle(_) => {
                 if let Some(tail) = record.tail.take() {
                     let (row, before) = (tail.state.history_row(record.saved.as_deref()), record.past_htlcs);
-                    record.past_htlcs += row.as_ref().map_or(0, |row| row.htlcs.len() as u64);
+                    record.past_htlcs =
+                        before.saturating_add(row.as_ref().map_or(0, |row| row.htlcs.len() as u64));
                     let lists_all =
                         before / HTLCS_BETWEEN_FULL_ROWS != record.past_htlcs / HTLCS_BETWEEN_FULL_ROWS;
                     rows.extend(if lists_all { tail.state.history_row(None) } else { row });
