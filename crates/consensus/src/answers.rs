@@ -27,7 +27,6 @@ impl Replica {
         }
         let (core, vector) = (&mut self.core, &head.vector);
         core.liveness.heard(peer, core.now);
-        core.pace.hear(peer, head.queue_us);
         match answer {
             Answer::Pong {
                 serving,

@@ -19,7 +19,7 @@ use crate::{
     health::{census::Census, rest::Rest},
     job::{ReplyTo, Work},
     repair::{
-        change_log::ChangeLog, fetcher::Want, missed::Missed, pace::Pace, shipping::Shipping, turn::Turn,
+        change_log::ChangeLog, fetcher::Want, missed::Missed, shipping::Shipping, turn::Turn,
         value_mender::ValueMender,
     },
     serve::{
@@ -66,7 +66,6 @@ pub(super) struct Core {
     pub node_in_pings: NodeId,
     pub liveness: Liveness,
     pub rest: Rest,
-    pub pace: Pace,
     /// Until then, more of the writer's requests are taken to be waiting in the socket.
     pub backlog_until: Time,
     /// Those whose last pong said that their disk is full.
@@ -146,7 +145,6 @@ impl Core {
             node_in_pings: NodeId::FIRST,
             liveness: Liveness::new(now),
             rest: Rest::new(now),
-            pace: Pace::default(),
             backlog_until: Time::ZERO,
             full_replicas: ReplicaSet::default(),
             tripped_replicas: ReplicaSet::default(),

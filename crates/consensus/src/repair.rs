@@ -6,7 +6,6 @@ pub(crate) mod fetcher;
 pub(crate) mod mender;
 pub(crate) mod merge;
 pub(crate) mod missed;
-pub(crate) mod pace;
 pub(crate) mod pages;
 pub(crate) mod shipping;
 pub(crate) mod source;

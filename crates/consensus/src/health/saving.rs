@@ -24,7 +24,6 @@ impl Saving {
 
     pub fn tick(&mut self, core: &mut Core) {
         let is_saving = replicas().filter(|one| self.takes_updates(core, *one)).count() >= MAJORITY;
-        core.pace.is_spare = core.peers().filter(|peer| self.takes_updates(core, *peer)).count() >= MAJORITY;
         if std::mem::replace(&mut self.told, is_saving) != is_saving {
             core.effects.now.push(Action::Notify(Notice::Saving(is_saving)));
         }

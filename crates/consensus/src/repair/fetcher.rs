@@ -302,9 +302,6 @@ impl Fetcher {
         }
         if let Some(flight) = flight {
             flight.covered = Some(covered as usize);
-            if !self.is_urgent {
-                source.rests_until = core.now + core.pace.pause_after(peer, core.now - flight.sent);
-            }
             // A peer that is merely slow keeps its longer timeout, or it would do most batches twice.
             if core.now < flight.sent + first_timeout {
                 source.timeouts = 0;
