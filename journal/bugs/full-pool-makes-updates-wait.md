@@ -9,4 +9,6 @@
 
 **Cause.** With a zone down every update waits for the slowest host that is left. Loading, copying and looking up every funding take cores that the updates need.
 
-**Left to try.** Pace a returning replica's work.
+**Tried.** Pauses between batches of copies [gained nothing that showed](../idle.md#pacing-a-return).
+
+**Left to try.** Pace the loading of stores and the look-ups of fundings on a host that serving replicas share.
