@@ -4,7 +4,7 @@
   control   on one machine: the simulated chain, etcd and the placer
   host      on each host, also after a reboot
   quorumwatch pool bootstrap --dir FOLDER/pool/operator
-  play      on a machine for each cell; when all have said `ready`, write the same Unix time into each start file
+  play      on each player's machine; when all have said `ready`, write the same Unix time into each start file
   meter     on every machine
   report    on the gathered outputs
 
@@ -37,7 +37,8 @@ def main() -> int:
         "--hosts", required=True, nargs="+", metavar="ADDRESS", help="in zones a a b b c, in turn"
     )
     step.add_argument("--cells", required=True, type=int)
-    step.add_argument("--nodes", type=int, default=83, help="in each cell")
+    step.add_argument("--players", required=True, type=int, help="dealt out to the cells in turn")
+    step.add_argument("--nodes", type=int, default=83, help="of each player")
     step.add_argument("--data", required=True, type=Path, help="each host's folder for its stores")
     step.add_argument("--witness", required=True, type=Path, help="and for its durable witnesses")
     step.add_argument("--repair-after", type=int, default=20, metavar="SECONDS")
@@ -58,7 +59,7 @@ def main() -> int:
     step.set_defaults(run=player.play)
     step.add_argument("folder", type=Path)
     what = step.add_mutually_exclusive_group(required=True)
-    what.add_argument("--cell", type=int, help="play this cell's nodes")
+    what.add_argument("--player", type=int, help="play this one's nodes")
     what.add_argument(
         "--scenario", type=Path, help="play a scenario of the whole pool, with a node in each cell"
     )

@@ -81,7 +81,7 @@ def play(args: argparse.Namespace) -> int:
         folder.mkdir(parents=True, exist_ok=True)
     trace, run, bundle = args.work / "trace.jsonl", args.work / "run", args.folder / "pool"
     if not args.scenario:
-        nodes = sorted((args.folder / f"cell{args.cell}").glob("cell*"))
+        nodes = sorted((args.folder / f"player{args.player}").glob("player*"))
         args.scenario, bundle = args.work / "scenario", nodes[0]
         args.scenario.write_text(scenario(len(nodes), args.channels, args.rates))
     subprocess.run([args.program, "trace", "generate", args.scenario, "--out", trace], check=True)
@@ -105,12 +105,12 @@ def play(args: argparse.Namespace) -> int:
         for line in player.stdout:
             print(line, end="", flush=True)
             if line.startswith("holding the clock"):
-                if args.cell is not None:
+                if args.player is not None:
                     top_up(bundle, run)
                 print("ready", flush=True)
                 start = await_start(args.start_file)
                 print(file=player.stdin, flush=True)
-    name = "waits.json" if args.cell is not None else "scenario.json"
+    name = "waits.json" if args.player is not None else "scenario.json"
     (args.out / name).write_text(json.dumps(digest(run, start)))
     print("done", figures.verdict(run))
     return player.returncode

@@ -44,12 +44,12 @@ def prepare(args: argparse.Namespace) -> None:
         subprocess.run([args.program, *words], check=True, stdout=subprocess.DEVNULL)
 
     run("pool", "init", home, "--layout", file, "--cells", str(args.cells))
-    for cell in (f"cell{number}" for number in range(args.cells)):
-        for node in range(args.nodes):
-            run("node", "add", f"{cell}-{node}", "--dir", home / "cells" / cell)
-        shutil.copytree(home / "cells" / cell / "operator", args.folder / cell / "operator")
-        for bundle in (home / "cells" / cell).glob(f"{cell}-*"):
-            bundle.rename(args.folder / cell / bundle.name)
+    for number in range(args.players):
+        cell, player = home / f"cells/cell{number % args.cells}", f"player{number}"
+        shutil.copytree(cell / "operator", args.folder / player / "operator")
+        for node in (f"{player}-{node}" for node in range(args.nodes)):
+            run("node", "add", node, "--dir", cell)
+            (cell / node).rename(args.folder / player / node)
 
 
 def spawn(out: Path, name: str, *command: str | Path, cwd: Path | None = None) -> None:

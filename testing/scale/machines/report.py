@@ -76,7 +76,7 @@ def run(args: argparse.Namespace) -> None:
         rate = max(1, saved / (last - first))
         each = " ".join(f"{quantile(waits_of([play], first, last), 0.99):.0f}" for play in plays.values())
         print(
-            f"{first}-{last}s {rate:.0f}/s {summary(waits_of(plays.values(), first, last))}; each cell's p99: {each}"
+            f"{first}-{last}s {rate:.0f}/s {summary(waits_of(plays.values(), first, last))}; each player's p99: {each}"
         )
         logs = sorted(args.outputs.glob("**/meter.jsonl"))
         machines = {log.parent: rates(log, start + first, start + last) for log in logs}
