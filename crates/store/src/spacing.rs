@@ -49,11 +49,6 @@ fn gap(rate: f64, machine_load: f64) -> Duration {
     };
     let by_load =
         from(LEAST_WRITES_A_SECOND_WHEN_BUSY, LONGEST_GAP_WHEN_BUSY, (machine_load - BUSY) / (FULL - BUSY));
-    let by_load = match quorum::trial_design() {
-        0 | 1 => Duration::ZERO,
-        5 | 6 => from(2000.0, Duration::from_millis(6), (machine_load - 0.3) / 0.3),
-        _ => by_load,
-    };
     from(LEAST_WRITES_A_SECOND, LONGEST_GAP, rate / MOST_WRITES_A_SECOND).max(by_load)
 }
 

@@ -86,15 +86,12 @@ impl Delayed {
 
 impl Link {
     pub fn is_thrifty(&self) -> bool {
-        self.peers.turns_a_second() >= Load::BUSY_TURNS && !matches!(quorum::trial_design(), 0 | 2 | 6)
+        self.peers.turns_a_second() >= Load::BUSY_TURNS
     }
 
     /// How long three have, before the others are asked too.
     pub fn patience_with_three(&self) -> Duration {
         let Form { mean, deviation, .. } = self.form;
-        if matches!(quorum::trial_design(), 4 | 5) {
-            return mean * 2 + deviation * 4 + Duration::from_millis(15);
-        }
         (mean + (deviation * 3).max(LEAST_PATIENCE)).min(MOST_PATIENCE + self.peers.usual_queue())
     }
 
