@@ -103,6 +103,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [pool-progress](pool-progress.md) | The unknown satisfies nothing, and work that does not begin gives way | One bad standby had stopped a cell's repairs for good |
 | [playing-pools](playing-pools.md) | The player makes faults under the real agents | Nothing that was killed may start before its time |
 | [pool-at-scale](pool-at-scale.md) | A pool of 15 hosts was tried on separate machines | It saved about 53,000 a second, and only in overload |
+| [pool-on-machines](pool-on-machines.md) | The pool's capacity is measured on five hosts | They do not hold their share: signatures, packets and flushes fill their cores |
 
 ## Speed
 
@@ -117,6 +118,12 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [throughput](throughput.md) | The writer sends fewer packets, and gets no more threads for it | p99 at 30,000/s of 8.4 to 13 ms, against 38 to 64 |
 | [writer-pacing](writer-pacing.md) | Each size of update has its own line in the writer, and each replica three streams | Beside 1,500 heavy channels the others' p99 is 10 to 25 ms, against 29 s. 60,000/s was missed |
 | [crowd-queue](crowd-queue.md) | Writers go by the queue that each answer reports | Limits for each writer let a thousand of them triple the work |
+| [packets](packets.md) | A busy cell's writers ask three replicas at once, and two later | 19 packets for an update, against 27 |
+| [side-by-side](side-by-side.md) | Log and witness are flushed side by side | With flushes of 1 ms the median fell by a third |
+| [flush-spacing](flush-spacing.md) | Flushes are spaced by the machine's load | A flush costs 200 to 300 µs of CPU, whatever it holds |
+| [own-cores](own-cores.md) | The I/O thread and the flushes can have cores of their own | A fifth off the wait, where no other way of writing gained anything |
+| [writer-hand-overs](writer-hand-overs.md) | The client runs on one event loop, with a second thread under load | It won at both 3,000 and 15,000 a second. [Its threads](writer-threads.md) and [its lock](writer-lock.md) have the earlier trials |
+| [idle](idle.md) | A replica with nothing to do rests | 2.1 to 2.6% of a core, against 3.6 to 4.0. The aim of 0.5 was missed |
 | [replica-load](replica-load.md) | Closes go out 512 at a time, and to a second replica after 50 ms | 100,000 closes hold up an update for 22 ms, against 3.4 s. The aim for CPU was missed |
 | [lock-holds](lock-holds.md) | Pages and copies go in short turns, and a replica that is catching up gets no duties | The longest wait in a zone's faults fell from 55 to 113 ms to 27 to 47, on one machine |
 | [backlog](backlog.md) | A duty leaves a replica that has fallen behind | The longest gap in saves fell from 1,383 to 186 ms |
@@ -136,6 +143,9 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [ldk-declines](ldk-declines.md) | LDK declines one HTLC as it arrives | Raised deltas let one payer stop all forwards |
 | [fleet](fleet.md) | Forty LDK routers, each with its own cluster, on five shared machines | 750 payments a second, at 24 KB of log each against 220. The hop's and the cluster's waits were missed |
 | [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four more faults |
+| [cln-standby](cln-standby.md) | Core Lightning's journal is in the node's database, and a standby takes over before it opens that | 100 kills closed no channel |
+| [cln-releases](cln-releases.md) | A release runs if its daemons pass a replay | One point release changed an order that no table shows |
+| [close-scripts](close-scripts.md) | A listed node may fix a channel's closing script at its opening | Two ends with one address forced the close |
 | [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
 | [python-client](python-client.md) | An asyncio writer batches by itself, and the gateway groups its results | At 3,000 updates a second the p99 fell from 414 to 27 ms, over 4,000 channels |
 | [late-requests](late-requests.md) | A step names what it follows. The gateway judged the rest by their connection, which [a later fix](bugs/late-step-replaces-saved-one.md) undoes | A request held across a restart lost 3,000,000 sat, and now loses none |

@@ -39,3 +39,30 @@ So packets and flushes fill whatever the signatures leave, and are shared only o
 
 Five hosts ran 100 replicas each. `pool bootstrap` founded all cells in 10 s, `pool status` took 0.09 s, and the placer used 2% of a core and etcd 5%. One host counted as silent for half a second during the start. No move was tried.
 Each idle replica sent 700 packets a second and took 4.3% of a core, of which 2.7 went to its peers. With the tunnel, they filled five of each host's eight cores.
+
+## Fewer packets and flushes, on slower hosts
+
+The next hosts were Zen 4, and the same signatures cost 880 µs on them. A whole play of the old build and one of the new (2010080f) cost 2,125 and 2,158 µs an update at 15,000 a second, and the new one saved at most 16,100. Hosts differ too much for that, so seven designs then took turns of 5 s within one play, in a changing order. The switches are in "Throwaway: let seven designs of thrift and spacing take turns".
+Each had three or four turns at each rate. The p99 is that of all four players in each turn, without its first second. One player and one host lost up to half their cores throughout.
+
+| [three at once](packets.md) | [flushes spaced](flush-spacing.md) by up to | 9,000 a second: µs | packets | flushes | p99, ms | 13,000: µs | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no | no | 2,844 | 54 | 1.5 | 380 to 649 | 2,383 | 223 to 1,747 |
+| yes | no | 2,770 | 49 | 1.5 | 179 to 210 | 2,357 | 251 to 331 |
+| no | 3 ms | 2,842 | 52 | 1.0 | 380 to 945 | 2,295 | 190 to 1,324 |
+| **yes** | **3 ms** | 2,751 | 50 | 1.1 | 150 to 210 | 2,309 | 294 to 344 |
+| with 15 ms more patience | 3 ms | 2,703 | 47 | 1.1 | 232 to 373 | 2,342 | 179 to 636 |
+| the same | 6 ms, from a third of the cores on | 2,637 | 48 | 0.6 | 159 to 266 | 2,226 | 198 to 266 |
+| no | the same | 2,702 | 53 | 0.6 | 176 to 873 | 2,284 | 172 to 437 |
+
+**No design saves over 7% of the CPU, and the one that is kept saves 3%.** Asking three at once stays for another reason: it halves the tail, which is the starved player's. The other players' p99 is 40 to 100 ms at 9,000 under every design.
+I guessed that the three missed their patience, but more of it saved only three packets. Wider spacing is not kept, since it would add up to 6 ms on calm machines for 4% of the CPU.
+
+**These machines leave a p99 of 25 ms almost no room.** At 6,000 updates a second, on two of the hosts, opening a connection to another took 4 ms at the median and 15 at the p99. A flush took 0.7 and 4 to 5, and a sleep of 1 ms took 4 to 6 at the p99.
+
+## Closes and power cuts
+
+The first play had 10,000 closes and 100 cheats beside 8,000 updates a second, and **broke both deadlines**: 6,560 closes confirmed, and penalties took up to 6 blocks. The simulated chain shared four cores with that player, and lost two of them. It took 23 s for one block, and then mined five within 0.7 s.
+With eight cores for the chain, and 6,000 updates a second from three players, blocks came every 5 s as they should. All closes confirmed in 5 blocks, and all cheats were punished in 2.
+
+The first play went on to cut the power of a host, and then of a zone, which dropped their unflushed writes. Every answer was right, and all five were ready again afterwards. Its waits say nothing, since one player had under three of its eight cores.
