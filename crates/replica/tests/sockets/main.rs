@@ -1,6 +1,7 @@
 //! Five replicas with real sockets, TLS and files, in this process.
 
 mod bad_input;
+mod callers;
 mod cluster;
 mod connections;
 mod crowds;
