@@ -48,6 +48,8 @@ pub struct Store {
     tends_since_pruning: u32,
     /// The log's newest frame at the last call of [`Self::tend`].
     tended_at: Link,
+    /// What it has logged of its peers' records and values since it was opened.
+    copied_bytes: u64,
 }
 
 fn is_turned_away_by_lag(change: &Change) -> bool {
@@ -80,6 +82,7 @@ impl Store {
             urgent: true,
             tends_since_pruning: 0,
             tended_at: Link::default(),
+            copied_bytes: 0,
         }
     }
 
@@ -117,12 +120,16 @@ impl Store {
                 self.upkeep.run(Chore::Checkpoint)?;
             }
             // A late copy could take away the states that were left out.
-            let may_abridge = || !self.witnesses.may_be_ahead() || self.upkeep.is_full();
+            let may_abridge = || !self.awaits_late_copy() || self.upkeep.is_full();
+            let logged = self.log.unflushed_bytes();
             let held = || self.backlog.holdings.channel(write.change.channel()?).filter(|_| may_abridge());
             match abridge(&write.change, held) {
                 Some(abridged) => self.log.push(&(ABRIDGED_CHANGE, abridged)),
                 None if matches!(write.change, Change::Tokens(_)) => {}
                 None => self.log.push(&(CHANGE, &write.change)),
+            }
+            if matches!(write.change, Change::Merge { .. } | Change::CopyValue(_)) {
+                self.copied_bytes += (self.log.unflushed_bytes() - logged) as u64;
             }
             self.urgent |= write.change.needs_flush();
             self.witnesses.note(&write.change, &self.backlog.meta, self.replica);
@@ -240,6 +247,8 @@ impl Store {
         match 2 * self.backlog.weight() / self.checkpoint_bytes.max(1) {
             // A full disk has rules of its own, which let a rejoin use the reserve.
             _ if self.upkeep.health.any_out_of_room() => Lag::None,
+            // No checkpoint would end it.
+            _ if self.awaits_late_copy() => Lag::None,
             0..3 => Lag::None,
             3 => Lag::Behind,
             _ => Lag::FarBehind,
@@ -255,11 +264,16 @@ impl Store {
             || self.upkeep.stored_history.head_is_outdated()
     }
 
-    /// A store that awaits its witness takes no updates, so only damage or want of room calls for one.
+    /// One that has copied a whole interval from its peers lacked far more than a frame.
+    fn awaits_late_copy(&self) -> bool {
+        self.witnesses.may_be_ahead() && self.copied_bytes < self.checkpoint_bytes
+    }
+
+    /// A late copy could follow no checkpoint, so while one is awaited only damage or want of room calls for one.
     fn may_begin_checkpoint(&self) -> bool {
         let health = &self.upkeep.health;
         let is_needed = self.backlog.has_every_record || health.log_is_damaged() || health.any_out_of_room();
-        !self.upkeep.is_due(Chore::Checkpoint) && (is_needed || !self.witnesses.may_be_ahead())
+        !self.upkeep.is_due(Chore::Checkpoint) && (is_needed || !self.awaits_late_copy())
     }
 
     /// Only just after a flush, so that a checkpoint holds nothing that the log and the witnesses lack.

@@ -5,7 +5,7 @@ use std::fs;
 use channel::{ChannelName, Preimage};
 use quorum::{Change, Condition, Fact, Meta, Token, Tokens};
 use quorumwatch_store::{
-    AfterReboot, Chore, Store, open,
+    AfterReboot, Chore, Lag, Store, open,
     sim::{Failure, Machine},
 };
 
@@ -189,6 +189,33 @@ fn a_start_that_cannot_reach_the_witness_costs_the_store_neither_that_frame_nor_
         let (mut store, mut model) = start(&machine);
         run_long(&mut store, &mut model);
         assert_eq!(after_reboot(&machine), Condition::Unproven);
+    }
+}
+
+/// A lag stops the replica's copying, so one that no checkpoint ends would stop it for good.
+#[test]
+fn a_store_that_cannot_rejoin_without_its_witness_never_stops_copying_from_its_peers() {
+    for seed in 0..10 {
+        let (machine, _) = witness_ahead(seed);
+        machine.set_witness_device_fails(true);
+        let (mut store, mut model) = start(&machine);
+        flush(&mut store, &mut model, facts(1, 9, 30));
+        let record = model.image.channels[&ChannelName::of_first_node(1)].clone();
+        let copied = Change::Merge { record, history: Vec::new() };
+        let own_writes = (0..40).map(|byte| facts(2, byte, 30));
+        let mut has_checkpointed = false;
+        for change in own_writes.chain(vec![copied; 400]) {
+            flush(&mut store, &mut model, change);
+            has_checkpointed |= store.upkeep().is_due(Chore::Checkpoint);
+            for _ in 0..2 {
+                Chore::ALL.into_iter().for_each(|chore| store.upkeep().run(chore).unwrap());
+                store.tend().unwrap();
+                store.flush().unwrap();
+            }
+            assert_eq!(store.upkeep().lag(), Lag::None, "seed {seed}");
+        }
+        assert_eq!(machine.open().unwrap().image, model.image);
+        assert!(has_checkpointed, "seed {seed}: its log and memory grow without bound");
     }
 }
 
