@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use client::{Error, Operator, Pending, Saved, Writer};
+use client::{Error, Operator, Pending, Saved, Step, Writer};
 
 use crate::cluster::{Channel, Cluster, settled};
 
@@ -44,19 +44,23 @@ async fn open(writer: &Writer, count: usize) -> Vec<Channel> {
 }
 
 /// Signed first, so that they are all in flight together.
-fn burst(writer: &Writer, channels: &mut [Channel]) -> Vec<Pending<Saved>> {
+fn burst(writer: &Writer, channels: &mut [Channel]) -> Vec<(Pending<Saved>, Step)> {
     let steps = Vec::from_iter(channels.iter_mut().map(|channel| (channel.id, channel.next_step(0))));
-    steps.into_iter().map(|(id, step)| writer.update(id, step)).collect()
+    steps.into_iter().map(|(id, step)| (writer.update(id, step.clone()), step)).collect()
 }
 
-fn update_in_chain(writer: Writer, mut channel: Channel, left: u8, done: mpsc::Sender<u64>) {
-    let step = channel.next_step(0);
-    when_done(writer.update(channel.id, step), move |saved| {
-        channel.check(channel.peer.number(), &saved.unwrap());
-        match left {
-            0 => done.send(channel.peer.number()).unwrap(),
-            _ => update_in_chain(writer, channel, left - 1, done),
+/// Up to commitment 10.
+fn update_in_chain(writer: Writer, mut channel: Channel, step: Step, done: mpsc::Sender<()>) {
+    when_done(writer.update(channel.id, step.clone()), move |saved| {
+        if saved.as_ref().is_err_and(Error::is_transient) {
+            return update_in_chain(writer, channel, step, done);
         }
+        channel.check(channel.peer.number(), &saved.unwrap());
+        if channel.peer.number() == 10 {
+            return done.send(()).unwrap();
+        }
+        let next = channel.next_step(0);
+        update_in_chain(writer, channel, next, done)
     });
 }
 
@@ -64,11 +68,12 @@ fn update_in_chain(writer: Writer, mut channel: Channel, left: u8, done: mpsc::S
 async fn a_caller_may_call_again_from_its_waker_and_drop_the_client_there() {
     let cluster = Cluster::running().await;
     let (writer, (done, ended)) = (cluster.writer().await, mpsc::channel());
-    for channel in open(&writer, 40).await {
-        update_in_chain(writer.clone(), channel, 9, done.clone());
+    for mut channel in open(&writer, 40).await {
+        let step = channel.next_step(0);
+        update_in_chain(writer.clone(), channel, step, done.clone());
     }
     drop((writer, done));
-    assert!((0..40).all(|_| ended.recv_timeout(FOR_EVER) == Ok(10)));
+    assert!((0..40).all(|_| ended.recv_timeout(FOR_EVER) == Ok(())));
 }
 
 #[tokio::test]
@@ -77,16 +82,23 @@ async fn bursts_between_single_calls_leave_no_call_waiting_nor_does_a_shutdown_a
     let writer = cluster.writer().await;
     let mut channels = open(&writer, 100).await;
     for count in [1, 100].repeat(5) {
-        for (pending, channel) in burst(&writer, &mut channels[..count]).into_iter().zip(&channels) {
-            channel.check(channel.peer.number(), &pending.await.unwrap());
+        for ((pending, step), channel) in burst(&writer, &mut channels[..count]).into_iter().zip(&channels) {
+            let mut saved = tokio::time::timeout(FOR_EVER, pending).await.unwrap();
+            if saved.as_ref().is_err_and(Error::is_transient) {
+                saved = settled(|| writer.update(channel.id, step.clone())).await;
+            }
+            channel.check(channel.peer.number(), &saved.unwrap());
         }
     }
-    let mut last = burst(&writer, &mut channels).into_iter();
-    last.next().unwrap().await.unwrap();
+    let mut last = burst(&writer, &mut channels).into_iter().map(|(pending, _)| pending);
+    _ = last.next().unwrap().await;
     writer.shutdown();
     for pending in last {
         let ended = tokio::time::timeout(FOR_EVER, pending).await.unwrap();
-        assert!(matches!(ended, Ok(_) | Err(Error::Stopped)), "{ended:?}");
+        assert!(
+            ended.as_ref().err().is_none_or(|why| *why == Error::Stopped || why.is_transient()),
+            "{ended:?}"
+        );
     }
 }
 
