@@ -253,7 +253,9 @@ impl Replica {
         repair::value_mender::tick(core);
         self.freezer.tick(core, &mut self.rounds);
         self.pages.go_on(core);
-        if let Some(rejoin) = &mut self.rejoin {
+        if let Some(rejoin) = &mut self.rejoin
+            && self.moves.tenancy != quorum::Tenancy::Superseded
+        {
             rejoin.tick(core);
         }
         self.exclusion.tick(core);

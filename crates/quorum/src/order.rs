@@ -83,7 +83,11 @@ impl Incarnation {
     }
 
     pub fn is_unlived(self) -> bool {
-        self.is_retired() || (self.random == 0 && self.counter > 0)
+        self.is_retired() || self.is_vacated()
+    }
+
+    pub fn is_vacated(self) -> bool {
+        self.random == 0 && self.counter > 0
     }
 
     pub fn is_retired(self) -> bool {

@@ -30,6 +30,8 @@ const HEADINGS_EVERY: Duration = Duration::from_millis(100);
 const HEAD_START: Duration = Duration::from_millis(1500);
 /// Time for another excluded replica to rejoin first.
 const GIVE_WAY: Duration = Duration::from_secs(3);
+/// Time to learn of the successor for which a life was vacated. Its roster comes with each pong.
+const AWAIT_ROSTER: Duration = Duration::from_millis(500);
 /// A peer that was away learns of the others' rejoins within this.
 const HERALD_EVERY: Duration = Duration::from_secs(1);
 
@@ -75,6 +77,8 @@ pub(crate) struct Rejoin {
     sweep: Merge,
     /// A page of the channels that clients are waiting for.
     busy: Option<Merge>,
+    /// A whole store that has put off its new life takes it then.
+    life_at: Option<Time>,
     progress_at: Time,
     first_page_at: Option<Time>,
     gave_way_at: Option<Time>,
@@ -95,10 +99,14 @@ impl Rejoin {
         core.doubted_tails = DoubtedTails::all_in(&core.image);
         // A new life would hide from an exact store that its last one was retired.
         let waits = core.is_lost() || core.trusted.has(Evidence::Exact);
+        // A life taken by a superseded process would leave its successor needing `replace` after two reboots.
+        let life_at = (!waits && core.vector().of(core.index).is_vacated()).then(|| core.now + AWAIT_ROSTER);
+        let waits = waits || life_at.is_some();
         let sweep = if waits { Merge::new(core, Scope::Heading) } else { new_life(core) };
         Self {
             sweep,
             busy: None,
+            life_at,
             progress_at: core.now,
             first_page_at: None,
             gave_way_at: None,
@@ -136,6 +144,12 @@ impl Rejoin {
         }
         if tripwire::keeps_apart(core) {
             return core.trusted.set_lack(Some(Lack::Stores));
+        }
+        if self.life_at.take_if(|at| core.now >= *at).is_some() {
+            (self.progress_at, self.sweep) = (core.now, new_life(core));
+        }
+        if self.life_at.is_some() {
+            return;
         }
         if !core.trusted.has_life() {
             return self.await_life(core);

@@ -430,3 +430,36 @@ fn two_machines_that_reboot_once_a_successor_is_accepted_need_no_word() {
         assert_eq!(scene.bench.trusted().len(), if is_accepted { 5 } else { 2 });
     }
 }
+
+/// The peers' shells still talk to it for a moment, and the vector reaches it before the roster does.
+#[test]
+fn an_incumbent_that_wakes_just_after_the_acceptance_takes_no_life_that_would_need_the_word() {
+    let mut scene = Scene::new();
+    let paused = scene.bench.replicas[0].take();
+    scene.claim(0, 1);
+    assert_eq!(scene.pass(4000)[0], 1);
+    scene.bench.replicas[0] = paused;
+    scene.bench.wait(100);
+    assert_eq!(scene.replica(0).tenancy(), Tenancy::Superseded);
+    scene.bench.wait(1000);
+    [2, 3].into_iter().for_each(|index| scene.bench.start(index, Condition::Unproven));
+    scene.bench.restore(0, Default::default());
+    let roster = scene.replica(1).roster().clone();
+    scene.replica(0).take_place(roster.placement(0).clone(), roster);
+    scene.bench.wait(3000);
+    assert_eq!(scene.bench.trusted().len(), 5);
+}
+
+#[test]
+fn a_replica_whose_life_is_vacated_for_no_successor_rejoins() {
+    let mut scene = Scene::new();
+    let mut vector = scene.bench.disks[1].image.meta.vector;
+    vector.0[0] = vector.of(0).vacated();
+    let head = Head { vector, birth: scene.bench.disks[1].image.meta.birth, ..HEAD };
+    let ping = Message { id: 0, head, body: Body::Request(Request::Ping) };
+    scene.bench.hand_over(Address::Replica(1), Address::Replica(0), ping);
+    scene.bench.wait(100);
+    assert_eq!(scene.bench.trusted(), [1, 2, 3, 4]);
+    scene.bench.wait(500);
+    assert_eq!(scene.bench.trusted().len(), 5);
+}
