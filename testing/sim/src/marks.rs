@@ -59,7 +59,7 @@ impl World {
             self.record,
             is_excused || !needs_operator,
             "a plain blackout needs no operator",
-            "replica {index}"
+            "replica {index}: {marks:?}"
         );
         self.record.path(marks.vouching == quorum::Vouching::Mark, "a store claims its mark");
         for slot in &recovery.contested {

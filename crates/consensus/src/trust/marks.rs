@@ -47,6 +47,8 @@ pub(crate) struct Marks {
     started_at: Time,
     has_had_a_reply: bool,
     failure: Option<String>,
+    /// One failure may only be the last run's put, which landed after this run's read.
+    has_failed_again: bool,
     surprises: u64,
 }
 
@@ -74,6 +76,7 @@ impl Marks {
             started_at: now,
             has_had_a_reply: false,
             failure: None,
+            has_failed_again: false,
             surprises: 0,
         }
     }
@@ -111,7 +114,9 @@ pub(crate) fn attest(core: &mut Core) {
 pub(crate) fn awaits_attest(core: &Core) -> bool {
     let would_help = match core.trusted.lack() {
         Some(Lack::Vouchers) => vouching(core) == Vouching::Nothing,
-        Some(Lack::Claims) => !vouching(core).is_vouched() && core.marks.failure.is_some(),
+        Some(Lack::Claims) => {
+            !vouching(core).is_vouched() && core.marks.failure.is_some() && core.marks.has_failed_again
+        }
         Some(Lack::Stores | Lack::Replacement) => core.trusted.has(Evidence::Unwitnessed),
         Some(Lack::Pages) | None => false,
     };
@@ -245,6 +250,7 @@ impl Replica {
             }
             MarkReply::Failed(cause) => {
                 let marks = &mut core.marks;
+                marks.has_failed_again = marks.failure.is_some();
                 (marks.object, marks.failure, marks.read_at) = (None, Some(cause), now + period / 4);
                 marks.stopped_at = None;
             }

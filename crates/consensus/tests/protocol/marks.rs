@@ -529,3 +529,24 @@ fn an_excluded_store_that_waits_notices_a_further_loss() {
     those(&bench, |store| store.awaits_replace).into_iter().for_each(|index| bench.replace(index));
     bench.wait_until(|bench| bench.trusted() == ALL);
 }
+
+/// The claim then fails its condition, and the next try succeeds.
+#[test]
+fn puts_that_land_after_the_next_process_has_read_call_for_no_operator() {
+    let mut bench = marking();
+    bucket(&mut bench).health = Health::DelaysPuts;
+    bench.wait(1_100);
+    bucket(&mut bench).health = Health::Sound;
+    bench.pass_only(|from, to, _| from == to);
+    replicas().for_each(|index| bench.start(index, Condition::Unproven));
+    bench.wait(20);
+    for put in std::mem::take(&mut bucket(&mut bench).delayed) {
+        bucket(&mut bench).carry_out(put);
+    }
+    bench.heal();
+    bench.wait_until(|bench| those(bench, |store| store.marks.failure.is_some()) == ALL);
+    bench.wait_until(|bench| {
+        assert_eq!(those(bench, |store| store.awaits_attest), NONE);
+        bench.trusted() == ALL
+    });
+}
