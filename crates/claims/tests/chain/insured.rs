@@ -19,6 +19,7 @@ use crate::forwards::{cause, is_short};
 use crate::large_coins::{Debts, world_at};
 use crate::last_blocks::seeds;
 use crate::mempool::is_taken;
+use crate::rates::stale_estimates;
 use crate::world::World;
 
 const CLOSE_VB: u64 = 461;
@@ -57,6 +58,8 @@ enum Twist {
     Sudden,
     /// The wallet has had no block for its split.
     Unsplit,
+    /// The nodes do not say what blocks took, and their estimates stay at the calm rate.
+    Blind,
 }
 
 struct Siege {
@@ -100,12 +103,19 @@ impl Siege {
         Self::draw_with(seed, slots, &[twist, Twist::Brink, Twist::Sudden, Twist::Unsplit])
     }
 
+    /// Nothing tells of the rise, so only a climb can find it.
+    fn blind(seed: u64) -> Self {
+        let (slots, twist) = [(483, Twist::Tight), (8, Twist::Padding)][seed as usize % 2];
+        Self::draw_with(seed, slots, &[twist, Twist::Blind])
+    }
+
     fn draw_with(seed: u64, slots: usize, twists: &[Twist]) -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let (setting, calm) = (
             *[20, 200, 200, 200, 500].choose(&mut dice).unwrap(),
             *[2, 2, 10, 50, 150, 300].choose(&mut dice).unwrap(),
         );
+        let calm = if twists.contains(&Twist::Blind) { 2 } else { calm };
         let insured = u64::from(setting.max(75).max(calm * 3 / 2));
         let (sat, count) =
             (insured * dice.random_range(1_500..16_000), *[1, 1, 2, 3, 6, 12, 30].choose(&mut dice).unwrap());
@@ -124,6 +134,10 @@ impl Siege {
         });
         if dice.random_bool(0.3) {
             let nodes = NodeSettings { relay_ms: dice.random_range(0..1_000), ..NodeSettings::default() };
+            replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+        }
+        if twists.contains(&Twist::Blind) {
+            let nodes = NodeSettings { block_stats: false, ..stale_estimates() };
             replicas().for_each(|replica| world.chain.set_node(replica, nodes));
         }
         let ids = (0..dice.random_range(2..14_usize)).map(|_| world.open_limited_to(slots));
@@ -337,6 +351,13 @@ fn an_outage_before_the_first_split_loses_no_admitted_htlc() {
     assert!(worthwhile > 0 && lost.is_empty(), "{lost:?} of {worthwhile}");
 }
 
+/// All are insured at the default rate.
+#[test]
+fn nor_does_a_rise_that_neither_blocks_nor_estimates_tell_of() {
+    let lost: usize = [5, 8, 17].map(|seed| Siege::blind(seed).play().1.len()).iter().sum();
+    open_bug::expect_failure!("blind-climbs-lose-insured-htlcs", lost, right: 0, today: 1..);
+}
+
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
     let played = seeds.map(|seed| Siege::draw_with(seed, slots, &[twist]).play());
     assert!(played.iter().any(|(worthwhile, _)| *worthwhile > 0));
@@ -375,6 +396,12 @@ fn the_same_over_many_sudden_sieges() {
 #[ignore = "a search that takes minutes"]
 fn the_same_over_many_unsplit_sieges() {
     search(Siege::unsplit);
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_blind_sieges() {
+    search(Siege::blind);
 }
 
 fn search(draw: fn(u64) -> Siege) {
