@@ -18,8 +18,8 @@ The journal has our newest commitment with the peer's HTLC signatures, which no 
 
 It is not cheaper. In the prototype a lone forward took 28 database commits in place of 24, and with 16 in flight 4.8 in place of 4.1. The local flush goes. Rates were not compared, since the machine was crowded.
 
-It also gives one check up. A newer file used to show an old database without the cluster. Now such a node starts if no majority answers, and its guarded channels wait until one finds it old.
-What must outlive a restore stays in the host's file: the unguarded commitments that were revoked or signed, and that there has been a recovery.
+What must outlive a restore stays in the host's file: the unguarded commitments that were revoked or signed, that there has been a recovery, and each guarded channel's last secret.
+The first version gave that last one up, as a limit. A test then [published a revoked commitment](bugs/cln-database-and-cluster-restored-together.md) that the file of 0.6.0 would have prevented. The secrets are now copied once a second, so no update waits for them.
 
 Three things followed from writing through the node.
 
@@ -42,7 +42,7 @@ Each of the node's transactions raises `data_version`, and a node that finds ano
 | Hold `hsmd_init`, which precedes the database, until no writer is heard | The prototype survived 24 kills, and forwarded after 5.4 to 6.5 s. But by reading, a host that its supervisor restarts hears the same silence as its standby, and both go on. Nobody is heard either while the winner loads its database. |
 | Also take the cluster over inside `hsmd_init` | Chosen. The takeover names the writer that fell silent, so one bid wins, and the winner is heard from then on. |
 
-That takeover precedes the check of the bundle against the database. So the seal carries a fingerprint of the bundle's name, and a standby compares it first.
+That takeover precedes the check of the bundle against the database. So the seal carries a fingerprint of the bundle's name, and a standby compares it first. It [takes no secret without a seal](bugs/cln-standby-with-a-plain-secret.md).
 A host with no mark was to refuse if it heard a writer for 5 s, which costs every restart 3 s. It asks who the last writer was instead, and waits for nothing.
 
 `test_cln_standby.py` killed a router 100 times with 16 payments in flight, and deleted its whole folder each time. Half had an added bundle and half an unguarded channel. In 50 the lost host came back at once and raced its standby, and 24 lost the primary database too.

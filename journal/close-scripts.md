@@ -21,6 +21,8 @@ Every close paid the one sweep address. A week's trial as a routing operator on 
 | In the signer, at the close | Chosen. Striking a node off also takes effect at once for the channels that a thief has opened. The price is that its honest channels with another script can then only be forced. |
 | Descriptors in the replicas | A stolen bundle could then redirect nothing. But it can already pay any balance away, so this waits for a payment policy. |
 
+Judging at the close also lets a script count that was named before its node was listed. That wins a thief nothing: an opening needs the writer's place, from which the balance can be paid away, and no later step changes the script.
+
 Each node is voted on by itself. With one vote on the whole list, a rolling change with one replica away would leave no majority, and force the closes of nodes that the change did not concern.
 
 The rule reads one state and one setting, and orders nothing, so it has no model. `testing/mutants/close_scripts.toml` weakens each of its parts.
@@ -33,7 +35,8 @@ The script is recorded even when it is the sweep address. An operator can then l
 
 A descriptor's index is a row in the node's datastore, so a standby has it. A negotiation only borrows an index, or peers could use up a wallet's gap limit with offers. The channels' own scripts cover a crash before the row is written. `miniscript` panics at a hardened wildcard, so that is refused at the start.
 
-Two ends on one script are declined at the opening. A warning was the other choice, but the operator would have met its consequence months later, as a forced close.
+Two ends on one script were first declined at the opening, so that nobody would meet the forced close months later. But 0.6.0 opened such channels, and the only way round was to loosen `close_script_nodes`.
+A trial showed that `setchannel` with `ignorefeelimits` makes that close cooperative at any time, also on a channel from 0.6.0. So the opening loses nothing for good, and it is admitted with a warning. The connector does not set that itself, since any peer can name our script.
 
 ## Peers and short ids
 

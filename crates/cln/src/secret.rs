@@ -45,17 +45,16 @@ pub fn unseal() -> Result<()> {
     replace_seal(Path::new(FILE), &[]).context("cannot unseal hsm_secret")
 }
 
-/// False if it is sealed for another bundle.
-pub fn fits(bundle: &str) -> Result<bool> {
-    read_seal().map(|seal| seal.is_empty() || seal == seal_of(bundle))
+pub fn is_sealed_for(bundle: &str) -> Result<bool> {
+    read_seal(Path::new(FILE)).map(|seal| seal == seal_of(bundle))
 }
 
-pub fn is_sealed() -> Result<bool> {
-    read_seal().map(|seal| !seal.is_empty())
+pub fn is_sealed(path: &Path) -> Result<bool> {
+    read_seal(path).map(|seal| !seal.is_empty())
 }
 
-fn read_seal() -> Result<Vec<u8>> {
-    Ok(split(&fs::read(FILE).context("cannot read hsm_secret")?).0.to_vec())
+fn read_seal(path: &Path) -> Result<Vec<u8>> {
+    Ok(split(&fs::read(path).context("cannot read hsm_secret")?).0.to_vec())
 }
 
 fn replace_seal(path: &Path, seal: &[u8]) -> Result<()> {

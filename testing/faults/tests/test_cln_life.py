@@ -5,14 +5,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from faults.rig.cln.network import (
-    CLOSE_TO,
-    FUNDING_SAT,
-    BareCluster,
-    Network,
-    allowing_close_scripts,
-    needs_lightningd,
-)
+from faults.rig.cln.network import FUNDING_SAT, BareCluster, Network, needs_lightningd
 from faults.rig.cln.node import CommandError, Node
 from faults.rig.cluster import NODE, PROGRAM
 from faults.rig.transaction import named
@@ -245,11 +238,10 @@ def test_old_channels_go_on_unguarded(cleanup: ExitStack) -> None:
 
 
 def test_two_nodes_share_one_cluster(cleanup: ExitStack) -> None:
-    cln = Network(BareCluster(cleanup, edit=allowing_close_scripts("second")))
+    cln = Network(BareCluster(cleanup))
     payer, router, payee = cln.path
     subprocess.run([PROGRAM, "node", "add", "second", "--dir", cln.cluster.folder], check=True)
     payee.guard("second")
-    payee.lines.append(CLOSE_TO)
     cln.open_both()
     cln.pay(cln.path[::-1], 100_000_000)
     held = cln.hold(cln.path, 300_000)

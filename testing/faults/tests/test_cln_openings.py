@@ -94,7 +94,9 @@ def test_a_named_address_gets_the_cooperative_close_and_no_forced_one(cleanup: E
     until(lambda: cln.shown(router.channel(payee)), "the short id")
     cln.cluster.must("close", router.channel(payee)["short_channel_id"])
     half = FUNDING_SAT // 2
-    require(cln.mine_until(lambda: cln.has_swept(half), blocks=120, step=10), f"{cln.swept()} sat are swept")
+    # Both commands return before their broadcast. A close that misses the first step is swept in the tenth.
+    until(lambda: len(cln.chain.rpc("getrawmempool")) >= 2, "the broadcasts")
+    require(cln.mine_until(lambda: cln.has_swept(half), blocks=90, step=10), f"{cln.swept()} sat are swept")
     require(half - 30_000 < paid_to(cln, script_of(ELSEWHERE)) < half, "the named address has another sum")
 
 

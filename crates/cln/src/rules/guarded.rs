@@ -278,13 +278,17 @@ impl Guarded {
         }
     }
 
+    pub fn learn_released(&mut self, ours: Revocation) {
+        if self.entry.secrets.last().is_none_or(|newest| newest.number < ours.number) {
+            push_keeping(&mut self.entry.secrets, ours, KEPT_SECRETS);
+        }
+    }
+
     pub fn saved(&mut self, step: &Step, saved: Saved) -> Result<()> {
         self.state = Some(self.after(step)?);
         // These are flushed with the next commitment. Until then the cluster gives the newest again.
-        if let Some((number, secret)) = saved.secret
-            && self.entry.secrets.last().is_none_or(|newest| newest.number < number)
-        {
-            push_keeping(&mut self.entry.secrets, Revocation { number, secret }, KEPT_SECRETS);
+        if let Some((number, secret)) = saved.secret {
+            self.learn_released(Revocation { number, secret });
         }
         if let Some(theirs) = step.counterparty.clone() {
             let signatures = saved.signatures.context("the cluster has not signed the peer's commitment")?;

@@ -135,17 +135,6 @@ impl Terms {
         Ok(())
     }
 
-    /// A funder's `lightningd` takes the first output with its script for its own. If that is the peer's, it finds the
-    /// fee too high, and forces the close.
-    pub fn admit_fundees_script(ours: &[u8], theirs: &[u8]) -> Result<()> {
-        ensure!(
-            theirs.is_empty() || ours != theirs,
-            "both ends would close to one address, so the close would be forced: give one of them a \
-             quorumwatch-close-to, or name another close_to"
-        );
-        Ok(())
-    }
-
     pub fn admit_dust_limit(sat: u64) -> Result<()> {
         let most_sat = FeeRoom::MOST_DUST_LIMIT_SAT;
         ensure!(sat <= most_sat, "dust_limit_satoshis must be at most {most_sat}");

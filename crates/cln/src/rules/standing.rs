@@ -18,9 +18,14 @@ pub fn resumed_at(entry: &Entry, listed: Option<&Listed>) -> Result<Option<u64>>
         return Ok(None);
     };
     let number = listed.commitment_txid().and_then(|txid| entry.number_of(txid));
-    number
-        .with_context(|| format!("the database and the journal differ on channel {}", listed.id()))
-        .map(Some)
+    let number =
+        number.with_context(|| format!("the database and the journal differ on channel {}", listed.id()))?;
+    ensure!(
+        entry.secrets.last().is_none_or(|last| last.number < number),
+        "the database has a revoked commitment of channel {}",
+        listed.id()
+    );
+    Ok(Some(number))
 }
 
 /// Fails if the database lacks something of the channel that the cluster has.

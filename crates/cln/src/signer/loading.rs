@@ -47,6 +47,7 @@ impl Node {
         *self.header.lock() = header;
         self.payments.lock().saved_offers = saved_offers;
         entries.into_iter().for_each(|entry| self.insert(&Channel::new(Guarded::from_journal(entry))));
+        self.recall_secrets(&self.all()).await;
         self.adopt_rows(listing);
         _ = self.journal.set(journal);
         Ok(Loaded { is_stored, preimages })

@@ -27,6 +27,7 @@ mod openingd;
 mod openings;
 mod payments;
 mod preimages;
+mod released;
 pub mod rpc;
 mod search;
 mod stale_offers;

@@ -1,12 +1,13 @@
 //! The file of what this host knows that must outlive a restore of the node's database. It may be missing or old.
 
 use std::{
+    collections::HashMap,
     path::Path,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
-use channel::{Announcement, Point, Signature};
+use channel::{Announcement, Point, Revocation, Secret, Signature};
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 
 use super::{journal::Row, migration};
@@ -20,9 +21,13 @@ const REVOKED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("rev
 const SIGNED: TableDefinition<([u8; 33], u64), u64> = TableDefinition::new("signed 1");
 /// A copy of the journal's signatures, which the node can ask for before it shows any row.
 const ANNOUNCEMENTS: TableDefinition<&[u8], [u8; 64]> = TableDefinition::new("announcements 1");
+/// The last secret that the cluster has released on each guarded channel, by our funding key. It may lag a little.
+const RELEASED: TableDefinition<[u8; 33], (u64, [u8; 32])> = TableDefinition::new("released 1");
 const CACHE_BYTES: usize = 16 << 20;
 /// The signer of a node that has just died may still have the file.
 const LAST_RUN_ENDS: Duration = Duration::from_secs(3);
+
+pub type Released = HashMap<Point, Revocation>;
 
 pub struct NoteFile(Database);
 
@@ -87,6 +92,24 @@ impl NoteFile {
             change.commit()?;
         }
         Ok(is_allowed)
+    }
+
+    pub fn released(&self) -> Result<Released> {
+        let (change, mut all) = (self.0.begin_write()?, Released::new());
+        for stored in change.open_table(RELEASED)?.iter()? {
+            let (key, value) = stored?;
+            let (number, secret) = value.value();
+            all.insert(Point(key.value()), Revocation { number, secret: Secret(secret) });
+        }
+        Ok(all)
+    }
+
+    pub(super) fn keep_released(&self, newer: &Released) -> Result<()> {
+        let change = self.0.begin_write()?;
+        for (key, last) in newer {
+            change.open_table(RELEASED)?.insert(key.0, (last.number, last.secret.0))?;
+        }
+        Ok(change.commit()?)
     }
 
     pub(super) fn announcement(&self, text: &Announcement) -> Result<Option<Signature>> {

@@ -89,7 +89,7 @@ async fn relay_peer(
     let down = async {
         while let Some(mut frame) = outer.frame().await {
             let refusal = Acceptance::parse(frame.bytes()).and_then(|accepted| {
-                let cause = admit(node, &role.lock(), &accepted).err()?;
+                let cause = admit(node, peer_id, &role.lock(), &accepted).err()?;
                 Some(peer::error(accepted.channel, &declined(peer_id, &cause)))
             });
             if let Some(error) = refusal {
@@ -109,11 +109,18 @@ async fn relay_peer(
     tokio::select! { () = down => {}, () = up => {} }
 }
 
-fn admit(node: &Node, role: &Role, accepted: &Acceptance) -> Result<()> {
+fn admit(node: &Node, peer_id: Point, role: &Role, accepted: &Acceptance) -> Result<()> {
     Terms::admit_dust_limit(accepted.dust_limit_sat)?;
     if let Role::Funder(start) = role {
-        Terms::admit_fundees_script(&start.close_script, accepted.close_script)?;
         node.terms()?.admit_size(start.funding_sat, Side::Holder)?;
+        // `lightningd` takes the first output with its script for its own, and may then find the fee too high.
+        if start.close_script == accepted.close_script {
+            let peer = hex::encode(peer_id.0);
+            tracing::warn!(
+                "both ends of the channel with {peer} close to one address, so the node may force that close. If \
+                 the peer is yours, run `lightning-cli -k setchannel id={peer} ignorefeelimits=true` first"
+            );
+        }
     }
     Ok(())
 }

@@ -55,11 +55,16 @@ impl Standby {
     }
 }
 
-/// The stock signer would make another, and with it another node.
+/// Without one the stock signer would make another node. Only the seal shows whose bundle and database are to be used.
 fn ensure_secret(path: &Path) -> Result<()> {
     ensure!(
         path.exists(),
         "{path:?} is missing: copy the node's. A new node makes its own at a first start without --standby"
+    );
+    ensure!(
+        secret::is_sealed(path)?,
+        "{path:?} has no seal: copy it from a host on which the node has run with the connector. If there is \
+         none, run `setup` with --no-standby, and start once"
     );
     Ok(())
 }
@@ -70,14 +75,14 @@ impl Node {
     pub(super) async fn stand_by(&'static self, operator: &Operator) -> Result<()> {
         // Under another bundle it would hear no writer, and end the node that runs.
         ensure!(
-            secret::fits(&self.bundle_name())?,
+            secret::is_sealed_for(&self.bundle_name())?,
             "hsm_secret is of a node with another bundle: run `quorumwatch-cln setup` with that one"
         );
         // The node's log is out of reach until its plugins start.
         eprintln!("quorumwatch-cln: standing by until a majority of the cluster hears no other host");
         loop {
             takeover::tenure().allow_takeover(await_silence(operator).await)?;
-            let (mark, connecting) = self.bid()?;
+            let (mark, connecting) = self.bid().await?;
             let Some(writer) = takeover::connected(&connecting).await? else { continue };
             // Two bids at once can both succeed, and then the later fences the earlier.
             sleep(LOOK_EVERY).await;
@@ -92,7 +97,7 @@ impl Node {
     /// Peers close the channels that a node does not know, and the cluster could not tell of the unguarded ones.
     pub(super) fn admit_empty_database(&self) -> Result<()> {
         ensure!(
-            self.standby.is_none() || !secret::is_sealed()?,
+            self.standby.is_none(),
             "this standby's database is empty: give it the node's line `wallet=`. If the node's database is \
              lost, run `quorumwatch-cln setup` with --no-standby"
         );

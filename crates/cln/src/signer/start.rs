@@ -196,6 +196,7 @@ impl Node {
         tracing::info!("the node is level with the cluster, which guards {} channels", survey.len());
         self.chores.notify_one();
         tokio::spawn(self.keep_stocked());
+        tokio::spawn(self.keep_noting_secrets());
         tokio::spawn(self.follow(events));
         Ok(())
     }
@@ -254,10 +255,7 @@ impl Node {
                 Err(error) if is_left(&error) => return Ok(None),
                 record => record?,
             };
-            channel.with(|rules| rules.load(&record));
-            if let Some(released) = channel.with(|rules| standing::last_released(rules.entry(), &record)) {
-                self.check_secret(&channel, released).await;
-            }
+            self.load_record(&channel, &record).await;
             anyhow::Ok(Some((channel, record)))
         };
         let looks: Vec<_> = self.all().into_iter().map(look_up).collect();
@@ -270,13 +268,22 @@ impl Node {
             if !brief.pruned && !known.contains(&brief.id) {
                 let record = self.read(brief.id).await?;
                 let Some(state) = record.current() else { continue };
-                let mut rules =
-                    Guarded::unwritten(Entry::new(brief.id, None, state.params.clone(), Vec::new()));
-                rules.load(&record);
-                strangers.push((Channel::new(rules), record));
+                let entry = Entry::new(brief.id, None, state.params.clone(), Vec::new());
+                strangers.push((Channel::new(Guarded::unwritten(entry)), record));
             }
         }
+        self.recall_secrets(&Vec::from_iter(strangers.iter().map(|(channel, _)| channel.clone()))).await;
+        for (channel, record) in &strangers {
+            self.load_record(channel, record).await;
+        }
         Ok((survey, strangers))
+    }
+
+    async fn load_record(&'static self, channel: &Channel, record: &client::Channel) {
+        channel.with(|rules| rules.load(record));
+        if let Some(released) = channel.with(|rules| standing::last_released(rules.entry(), record)) {
+            self.check_secret(channel, released).await;
+        }
     }
 
     /// The cluster publishes its own newest commitments, and settles both ends of each forward on chain.

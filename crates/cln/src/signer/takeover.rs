@@ -37,15 +37,19 @@ impl Node {
         if let Some(connecting) = self.connecting.get() {
             return connected(connecting).await?.ok_or_else(|| anyhow!(FENCED));
         }
-        let (mark, connecting) = self.bid()?;
+        let (mark, connecting) = self.bid().await?;
         _ = self.connecting.set(connecting.clone());
         let writer = connected(&connecting).await?.ok_or_else(|| anyhow!(FENCED))?;
         serve_as(mark, &writer)?;
         Ok(writer)
     }
 
-    pub fn bid(&self) -> Result<(u32, Connecting)> {
+    pub async fn bid(&'static self) -> Result<(u32, Connecting)> {
         let succession = succession()?;
+        // Another host may have gone on with those channels, and then recovered an older database.
+        if succession.or_after.is_some() {
+            self.edit_notes(|notes| notes.agreed.clear()).await;
+        }
         Ok((succession.mark, tenure().connect(&self.config, succession)?))
     }
 }

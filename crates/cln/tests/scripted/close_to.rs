@@ -173,13 +173,15 @@ pub fn a_refusal_names_what_would_pass(node: &mut Node) -> Result<()> {
     Ok(())
 }
 
-pub fn a_channel_whose_ends_would_close_to_one_address_is_not_funded(node: &mut Node) -> Result<()> {
+pub fn a_channel_whose_ends_close_to_one_address_is_funded_with_a_warning(node: &mut Node) -> Result<()> {
     node.start_stocked()?;
     let sweep = node.sweep();
-    ensure!(
-        node.openingd()?.fund(5_000_000, &sweep, &sweep)?.contains("both ends would close to one address")
-    );
-    ensure!(node.openingd()?.fund(5_000_000, &sweep, &script(0)?)?.is_empty());
+    for (theirs, warnings) in [(script(0)?, 0), (sweep.clone(), 1)] {
+        ensure!(node.openingd()?.fund(5_000_000, &sweep, &theirs)?.is_empty());
+        node.hook("quorumwatch-channels", json!({}))?;
+        let is_it = |line: &&Value| line["level"] == "warn" && line.to_string().contains("ignorefeelimits");
+        ensure!(node.log.iter().filter(is_it).count() == warnings, "{:?}", node.log);
+    }
     Ok(())
 }
 

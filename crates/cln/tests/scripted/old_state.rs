@@ -2,12 +2,13 @@
 
 use anyhow::{Result, ensure};
 use channel::{Direction, Side, tx};
-use quorumwatch_cln::protocol::message;
+use quorumwatch_cln::{protocol::message, signer::notes::NoteFile};
 use serde_json::json;
 use trace::Op;
 
 use crate::{
     channels::{EXPIRY, htlc, offer},
+    database::Database,
     lightningd::{Backup, Node},
     losses::PREIMAGE,
     wire::{A_WHILE, until},
@@ -92,6 +93,16 @@ pub fn a_recovery_collects_what_the_backup_has_missed(node: &mut Node) -> Result
     node.collects(&[PREIMAGE], EXPIRY)
 }
 
+/// Until the host's file has the secret.
+fn await_note(node: &Node, secret: &[u8]) -> Result<()> {
+    let copy = tempfile::tempdir()?;
+    let noted = || {
+        std::fs::copy(node.notes(), copy.path().join("journal"))?;
+        NoteFile::open(copy.path())?.released()
+    };
+    until("the note", || noted().is_ok_and(|all| all.values().any(|last| last.secret.0 == secret)))
+}
+
 /// Returns the channel, a backup of the node that is as old as the cluster now is, and the last secret.
 fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
     let [dbid] = node.start_with()?;
@@ -102,6 +113,7 @@ fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
     let id = node.receive(dbid, PREIMAGE)?;
     node.commit(dbid, |row| row.remove(id, Side::Counterparty))?;
     let secret = node.revoke(dbid)?;
+    await_note(node, &secret)?;
     node.kill();
     all(|replica| Op::PowerOff { replica })?;
     all(|replica| Op::Restore { replica })?;
@@ -126,8 +138,9 @@ fn only_the_peer_closes(node: &mut Node, dbid: u64, id: client::ChannelId) -> Re
 }
 
 pub fn the_journal_proves_a_cluster_old(node: &mut Node) -> Result<()> {
-    let (dbid, ..) = roll_the_cluster_back(node)?;
+    let (dbid, old, _) = roll_the_cluster_back(node)?;
     let id = node.cluster_id(dbid)?;
+    node.restore(&Backup { notes: old.notes, ..node.backup()? })?;
     node.start()?;
     node.connect(dbid)?;
     only_the_peer_closes(node, dbid, id)
@@ -141,6 +154,50 @@ pub fn a_peer_proves_a_cluster_old(node: &mut Node) -> Result<()> {
     node.connect(dbid)?;
     node.channeld(dbid).peer.outer.send(message(136, &[&[0; 40], &2u64.to_be_bytes(), &secret]));
     only_the_peer_closes(node, dbid, id)
+}
+
+/// The peer is away, so nothing else can.
+fn recovers_to_no_revoked_commitment(node: &mut Node, lose: fn(&mut Database)) -> Result<()> {
+    let (dbid, Backup { mut database, .. }, _) = roll_the_cluster_back(node)?;
+    let (id, funding) = (node.cluster_id(dbid)?, tx::funding_outpoint(&node.row(dbid).params));
+    lose(&mut database);
+    *node.database.lock() = database;
+    let refusal = node.start().err();
+    node.kill();
+    node.command(&["recover"])?;
+    node.start()?;
+    _ = node.operator.close(id, 1).wait();
+    std::thread::sleep(2 * A_WHILE);
+    node.cluster.chain().mine(1)?;
+    let spenders = node.cluster.chain().spenders(&[funding])?;
+    ensure!(spenders == [None], "the whole channel is lost: a revoked commitment is published");
+    ensure!(refusal.is_some_and(|said| said.to_string().contains("the node's state is old")));
+    Ok(())
+}
+
+pub fn the_folder_proves_a_cluster_and_a_database_old_together(node: &mut Node) -> Result<()> {
+    recovers_to_no_revoked_commitment(node, |_| ())
+}
+
+pub fn also_if_that_database_lacks_the_channel(node: &mut Node) -> Result<()> {
+    recovers_to_no_revoked_commitment(node, |database| {
+        database.rows.clear();
+        database.datastore.clear();
+    })
+}
+
+pub fn the_folder_shows_a_database_to_be_old_without_the_cluster(node: &mut Node) -> Result<()> {
+    let [dbid] = node.start_with()?;
+    let old = node.backup()?.database;
+    node.receive(dbid, PREIMAGE)?;
+    let secret = node.revoke(dbid)?;
+    await_note(node, &secret)?;
+    node.kill();
+    node.stop_replicas(3)?;
+    let newest = std::mem::replace(&mut *node.database.lock(), old);
+    node.refuses_to_start("the database has a revoked commitment")?;
+    *node.database.lock() = newest;
+    node.start()
 }
 
 pub fn of_two_nodes_only_one_runs(node: &mut Node) -> Result<()> {

@@ -6,12 +6,15 @@ use anyhow::{Result, ensure};
 use channel::Preimage;
 
 use crate::{
-    lightningd::Node,
+    lightningd::{Node, SECRET},
     losses::PREIMAGE,
+    revoked::holds_the_preimage,
+    unguarded::recover,
     wire::{A_WHILE, PATIENCE, until},
 };
 
 const STANDBY: &[&str] = &["--standby"];
+const OTHER: Preimage = Preimage([8; 32]);
 /// Longer than a standby waits in silence.
 const LONG: u32 = 7;
 
@@ -19,6 +22,12 @@ fn set_up(node: &Node, options: &[&str]) -> Result<()> {
     let (bundle, program) = (node.bundle.display(), node.home.join("lightningd"));
     let (bundle, program) = (format!("--dir={bundle}"), format!("--lightningd={}", program.display()));
     node.command(&[&["setup", &bundle, &program], options].concat()).map(drop)
+}
+
+/// The first host, whose first start seals the secret.
+fn mark(node: &mut Node, options: &[&str]) -> Result<()> {
+    node.start()?;
+    set_up(node, options)
 }
 
 fn standby_of(node: &Node) -> Result<Node> {
@@ -38,7 +47,7 @@ fn resumes(node: &mut Node, dbid: u64) -> Result<()> {
 }
 
 pub fn a_standby_waits_and_then_needs_only_the_database(node: &mut Node) -> Result<()> {
-    set_up(node, STANDBY)?;
+    mark(node, STANDBY)?;
     let [dbid] = node.start_with()?;
     let mut standby = standby_of(node)?;
     ensure!(stands_by(&mut standby), "it opens the database of a node that runs");
@@ -59,7 +68,7 @@ pub fn a_standby_waits_and_then_needs_only_the_database(node: &mut Node) -> Resu
 }
 
 pub fn of_hosts_that_hear_the_same_silence_one_opens_the_database(node: &mut Node) -> Result<()> {
-    set_up(node, STANDBY)?;
+    mark(node, STANDBY)?;
     let [dbid] = node.start_with()?;
     let mut standby = standby_of(node)?;
     node.launch()?;
@@ -98,7 +107,7 @@ pub fn a_marked_host_starts_only_with_a_majority(node: &mut Node) -> Result<()> 
 }
 
 pub fn a_hung_node_gives_way(node: &mut Node) -> Result<()> {
-    set_up(node, &["--standby", "--hung-after=2"])?;
+    mark(node, &["--standby", "--hung-after=2"])?;
     node.start()?;
     let database = node.database.clone();
     let _hung = database.lock();
@@ -136,4 +145,43 @@ pub fn a_standby_needs_the_nodes_own_secret_and_bundle(node: &mut Node) -> Resul
     standby.refuses_to_start("copy the node's")?;
     ensure!(set_up(&standby, STANDBY).is_err() && !node.has_stopped());
     Ok(())
+}
+
+/// With that, neither its bundle nor an empty database could be told to be wrong.
+pub fn a_standby_takes_no_copy_of_the_secret_from_before_the_seal(node: &mut Node) -> Result<()> {
+    node.add_unguarded()?;
+    node.start()?;
+    let mut standby = node.other_host("standby")?;
+    set_up(&standby, STANDBY)?;
+    fs::write(standby.home.join("hsm_secret"), SECRET)?;
+    node.kill();
+    standby.database = Default::default();
+    standby.refuses_to_start("has no seal")?;
+    ensure!(set_up(&standby, STANDBY).is_err_and(|said| said.to_string().contains("has no seal")));
+    Ok(())
+}
+
+pub fn a_host_doubts_a_database_that_another_has_recovered(node: &mut Node) -> Result<()> {
+    let (up, down, [lost]) = (node.add_unguarded()?, node.add_unguarded()?, node.start_with()?);
+    let first = node.backup()?;
+    node.receive(lost, OTHER)?;
+    recover(node, &first)?;
+    ensure!(node.connect(up)? && node.connect(down)?);
+    // This host now knows the newest commitment of `up`, until the other goes on with it.
+    let (_, second) = (node.forward(up, down, PREIMAGE)?, node.backup()?.database);
+    node.kill();
+    let mut other = node.other_host("other")?;
+    other.command(&["takeover"])?;
+    other.start()?;
+    other.connect(up)?;
+    other.receive(up, OTHER)?;
+    other.open(rand::random())?;
+    other.kill();
+    *other.database.lock() = second;
+    other.command(&["recover"])?;
+    other.start()?;
+    other.kill();
+    node.command(&["takeover"])?;
+    node.start()?;
+    holds_the_preimage(node, up, down)
 }
