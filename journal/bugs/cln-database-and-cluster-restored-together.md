@@ -9,6 +9,6 @@
 
 **Cause.** [The journal had moved into the database](../cln-standby.md), and took the last secrets with it. The file of 0.6.0 had shown both to be old.
 
-**Fix.** The host's file keeps each guarded channel's last secret too, at most a second late. A start adds it to the journal's. So the database is refused even with no majority, and after `recover` the cluster leaves the close to the peer.
+**Fix.** The host's file keeps each guarded channel's last secret too, at most a second late. A start adds it to the journal's. So the database is refused even with no majority. A cluster that answers is shown the secret before that refusal, and then orders no close.
 
 **What remains.** If the folder is lost or restored as well, only the peer has the proof.

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use channel::{Direction, Point};
 use client::{Error, Refusal, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -79,9 +79,11 @@ impl Node {
         incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming, Arrival::Earlier));
         self.payments.lock().stored_at_start.extend(incoming(&listing).map(|one| (one.channel, one.id)));
 
-        if need.is_none() {
-            self.compare_with_journal(&listing).map_err(old_state)?;
-        }
+        // Even then the cluster is shown the last secrets first, since it may have been restored too.
+        let alone = match need {
+            Some(need) => Err(anyhow!("{need} needs a majority of the cluster")),
+            None => self.compare_with_journal(&listing).map_err(old_state),
+        };
         tokio::spawn(async move {
             if let Err(cause) = self.get_level(listing, loaded, is_tied).await {
                 log::stop(cause).await
@@ -89,7 +91,11 @@ impl Node {
         });
         if timeout(if need.is_some() { UTMOST_PATIENCE } else { PATIENCE }, self.level.wait()).await.is_err()
         {
-            need.map_or(Ok(()), |need| Err(anyhow!("{need} needs a majority of the cluster")))?;
+            match self.all().iter().find(|channel| channel.stage() == Stage::Lost) {
+                Some(lost) => alone
+                    .with_context(|| format!("the cluster has lost updates of channel {}", lost.bolt_id))?,
+                None => alone?,
+            }
             tracing::warn!("the cluster has not answered, so the guarded channels wait");
         }
         _ = self.started.set(());

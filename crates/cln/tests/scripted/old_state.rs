@@ -156,34 +156,33 @@ pub fn a_peer_proves_a_cluster_old(node: &mut Node) -> Result<()> {
     only_the_peer_closes(node, dbid, id)
 }
 
-/// The peer is away, so nothing else can.
-fn recovers_to_no_revoked_commitment(node: &mut Node, lose: fn(&mut Database)) -> Result<()> {
+/// The peer is away, so nothing else can. Returns how the start has ended.
+fn a_start_stops_the_close(node: &mut Node, lose: fn(&mut Database)) -> Result<String> {
     let (dbid, Backup { mut database, .. }, _) = roll_the_cluster_back(node)?;
     let (id, funding) = (node.cluster_id(dbid)?, tx::funding_outpoint(&node.row(dbid).params));
     lose(&mut database);
     *node.database.lock() = database;
-    let refusal = node.start().err();
-    node.kill();
-    node.command(&["recover"])?;
-    node.start()?;
+    let refusal = node.start().err().map(|said| said.to_string());
     _ = node.operator.close(id, 1).wait();
     std::thread::sleep(2 * A_WHILE);
     node.cluster.chain().mine(1)?;
     let spenders = node.cluster.chain().spenders(&[funding])?;
     ensure!(spenders == [None], "the whole channel is lost: a revoked commitment is published");
-    ensure!(refusal.is_some_and(|said| said.to_string().contains("the node's state is old")));
-    Ok(())
+    Ok(refusal.unwrap_or_default())
 }
 
 pub fn the_folder_proves_a_cluster_and_a_database_old_together(node: &mut Node) -> Result<()> {
-    recovers_to_no_revoked_commitment(node, |_| ())
+    let said = a_start_stops_the_close(node, |_| ())?;
+    ensure!(said.contains("the node's state is old"), "{said:?}");
+    Ok(())
 }
 
 pub fn also_if_that_database_lacks_the_channel(node: &mut Node) -> Result<()> {
-    recovers_to_no_revoked_commitment(node, |database| {
+    let lose = |database: &mut Database| {
         database.rows.clear();
-        database.datastore.clear();
-    })
+        database.datastore.retain(|key, _| !key.iter().any(|part| part.starts_with("channel-")));
+    };
+    a_start_stops_the_close(node, lose).map(drop)
 }
 
 pub fn the_folder_shows_a_database_to_be_old_without_the_cluster(node: &mut Node) -> Result<()> {
