@@ -159,7 +159,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The cluster is proven to have lost updates, and closes no channel.
-          action: Start each replica on its real disk, one at a time. See the runbook.
+          action: It does not resume by itself. Overwrite no disk, and follow the runbook.
 
       - alert: QuorumwatchTwin
         expr: max by (cluster) (quorumwatch_twins) > 0
