@@ -14,3 +14,4 @@ pub(crate) mod obligations;
 pub(crate) mod price;
 pub(crate) mod promise;
 pub(crate) mod rehearsal;
+pub(crate) mod unseen;

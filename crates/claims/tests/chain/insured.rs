@@ -60,6 +60,8 @@ enum Twist {
     Unsplit,
     /// The nodes do not say what blocks took, and their estimates stay at the calm rate.
     Blind,
+    /// They have no estimates at all.
+    Unguided,
 }
 
 struct Siege {
@@ -109,6 +111,11 @@ impl Siege {
         Self::draw_with(seed, slots, &[twist, Twist::Blind])
     }
 
+    fn unguided(seed: u64) -> Self {
+        let (slots, twist) = [(483, Twist::Tight), (8, Twist::Padding)][seed as usize % 2];
+        Self::draw_with(seed, slots, &[twist, Twist::Blind, Twist::Unguided])
+    }
+
     fn draw_with(seed: u64, slots: usize, twists: &[Twist]) -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let (setting, calm) = (
@@ -137,7 +144,8 @@ impl Siege {
             replicas().for_each(|replica| world.chain.set_node(replica, nodes));
         }
         if twists.contains(&Twist::Blind) {
-            let nodes = NodeSettings { block_stats: false, ..stale_estimates() };
+            let estimate_percent = if twists.contains(&Twist::Unguided) { 0 } else { 100 };
+            let nodes = NodeSettings { block_stats: false, estimate_percent, ..stale_estimates() };
             replicas().for_each(|replica| world.chain.set_node(replica, nodes));
         }
         let ids = (0..dice.random_range(2..14_usize)).map(|_| world.open_limited_to(slots));
@@ -351,11 +359,13 @@ fn an_outage_before_the_first_split_loses_no_admitted_htlc() {
     assert!(worthwhile > 0 && lost.is_empty(), "{lost:?} of {worthwhile}");
 }
 
-/// All are insured at the default rate.
+/// Climbs that overshoot, closes that stop short, small HTLCs, a starved close, and outages.
 #[test]
 fn nor_does_a_rise_that_neither_blocks_nor_estimates_tell_of() {
-    let lost: usize = [5, 8, 17].map(|seed| Siege::blind(seed).play().1.len()).iter().sum();
-    open_bug::expect_failure!("blind-climbs-lose-insured-htlcs", lost, right: 0, today: 1..);
+    for seed in [8, 18, 5, 17, 44, 99, 7, 38, 55] {
+        let (worthwhile, lost) = Siege::blind(seed).play();
+        assert!(worthwhile > 0 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
 }
 
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
@@ -402,6 +412,12 @@ fn the_same_over_many_unsplit_sieges() {
 #[ignore = "a search that takes minutes"]
 fn the_same_over_many_blind_sieges() {
     search(Siege::blind);
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_unguided_sieges() {
+    search(Siege::unguided);
 }
 
 fn search(draw: fn(u64) -> Siege) {
