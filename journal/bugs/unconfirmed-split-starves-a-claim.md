@@ -26,4 +26,4 @@ A blind climb overshoots, so beyond four times the estimate it is made only with
 
 **Tried.** Keeping the stuck split without raising its budget still lost a lone HTLC. Replicas do not tell each other of splits, so when blocks come seconds apart the claim's payer does not know that one is stuck.
 
-**What remains.** A blind climb can use up a small wallet. With stale estimates, no block statistics and a jump from 2 to 200 sat/vB, one coin of 2,000,000 sat won none of six HTLCs: the closes overshot to 790 sat/vB, and left too little for the claims. Six coins of the same sum won all. At 70 sat/vB both won all. That is [a bug of its own](blind-climbs-lose-insured-htlcs.md), since it also loses what is insured.
+**What remained.** A blind climb could use up a small wallet. With stale estimates, no block statistics and a jump from 2 to 200 sat/vB, one coin of 2,000,000 sat won none of six HTLCs: the closes overshot to 790 sat/vB, and left too little for the claims. Six coins of the same sum won all. At 70 sat/vB both won all. That was [a bug of its own](blind-climbs-lose-insured-htlcs.md), since it also lost what was insured.

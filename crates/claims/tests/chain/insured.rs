@@ -368,6 +368,12 @@ fn nor_does_a_rise_that_neither_blocks_nor_estimates_tell_of() {
     }
 }
 
+#[test]
+fn even_if_it_divides_a_batch_or_meets_the_last_two_blocks() {
+    let lost = [2_096, 2_009].map(|seed| Siege::blind(seed).play().1.len());
+    open_bug::expect_failure!("blind-claims-can-outspend-their-insurance", lost, right: [0, 0], today: [3, 2]);
+}
+
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
     let played = seeds.map(|seed| Siege::draw_with(seed, slots, &[twist]).play());
     assert!(played.iter().any(|(worthwhile, _)| *worthwhile > 0));
