@@ -101,3 +101,33 @@ Under steady load the p50 is 1.84. The third share takes 1.51 on average, and th
 **The roofline has risen with the second file.** Two floors at once, which flush ten files on that disk, have a p50 of 0.77 where one has 0.62. So a yardstick with a witness would take about 1.2 ms, and 1.3 times the plain one leaves 0.17 ms for all else.
 
 **The p50 is 1.94 times the yardstick's, and 1.45 with cores of their own, against an aim of 1.3.** With no flush at all, the steady p50 is 1.32, or 1.25 times. So that aim cannot be met inside the replica alone. Of the 0.55 ms that flushing adds, half is the second file, and no other [way of writing](own-cores.md#other-ways-to-write) shortened it.
+
+## Every target, at 9b197bac
+
+This is the first timing of all the changes together. [The manual](../docs/performance.md#this-release) has the method and each run's figures. A ratio is taken within a run, and a cell has the median of three runs with their range.
+
+| | target | measured | verdict |
+| --- | --- | --- | --- |
+| p99 at 3,000/s, to the first version's (b4c7938) | 1.0 | 1.19 (1.16–1.33). 0.6.0 has 1.54 | missed by 19% |
+| the same with cores of their own | 0.8 | 1.10 (0.99–1.18) | missed by 37% |
+| p50 at 3,000/s, to the yardstick's | 1.3 | 1.62 (1.62–1.63) | missed by 25%. Met only with cores of their own, at 1.23 (1.21–1.25) |
+| p50 at a steady 15,000/s, to 0.6.0's | 0.6 | 0.69 (0.69–0.77) | missed by 15% |
+| the same for the p99 | 0.6 | 0.67 (0.66–0.75) | missed by 12% |
+| p99 in the first second of 15,000/s, to the steady one | 1.2 | 1.64 (1.61–1.77) | missed by 37% |
+| p99 to PostgreSQL's at 3,000/s | 0.5 | 0.78 (0.77–0.79) | missed by 56% |
+| the same at 10,000/s | 0.5 | 0.86 (0.58–0.92) | missed by 72% |
+| the highest rate that holds | 19,200 | 16,000 held for 5 s, and 19,200 had a p99 of 44 ms (40–55) | missed. No rate between was tried, and none for a minute |
+| p50 with flushes of 1 ms, to that with no witness | 1.05 | not timed again | [missed earlier](side-by-side.md), at 1.07 |
+| the gateway's CPU for a call, and an LDK hop, to 0.6.0's | 0.5 and 0.7 | not timed | unknown |
+| the model cell's p99 at 5,000/s | 10 ms | 14.5 (13.0–15.4) | missed by 45% |
+| the longest wait as a host fails and returns | 50 ms | 119 (94–136) | missed, at 2.4 times |
+| the same for a zone | 50 ms | 62 (54–78) | missed by 24% |
+| the same with one or two slow disks or links | 50 ms | 22 (20–28) | **met** |
+| the longest wait when 1,000 nodes restart | 1 s | not timed | unknown |
+| saved in overload, to the top rate | 0.9 | 4,386 a second (4,360–4,395), but the top rate was not timed | unknown |
+| the worst-served node's share in overload | 0.5 | 0.66 (0.63–0.72) | **met** |
+| an idle replica's use of a core | 0.5% | 3.7% (3.2–4.3) | missed, at 7 times |
+
+- **Shorter waits cost CPU.** The replicas take 15% (12–19) more than 0.6.0's at 3,000 a second, and 4% more at 15,000.
+- **The writer's one reader is not the limit here.** Its thread is 61 to 65% busy at 19,200 a second and above, and at most 79% in deep overload. 0.6.0, with two readers, stops at the same 21,000, when both keep 26 of the 32 cores busy. On separate machines it may well be the limit.
+- **The first version has the step from idle too,** at 1.80 (1.74–2.26) times its steady p99. We had thought that it had hardly any.
