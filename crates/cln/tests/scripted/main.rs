@@ -89,6 +89,7 @@ fn main() -> Result<()> {
         old_state::the_journal_proves_a_cluster_old,
         old_state::a_peer_proves_a_cluster_old,
         old_state::the_folder_proves_a_cluster_and_a_database_old_together,
+        old_state::such_a_node_starts_again_for_its_wallet,
         old_state::also_if_that_database_lacks_the_channel,
         old_state::the_folder_shows_a_database_to_be_old_without_the_cluster,
         old_state::of_two_nodes_only_one_runs,

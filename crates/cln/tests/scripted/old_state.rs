@@ -177,6 +177,13 @@ pub fn the_folder_proves_a_cluster_and_a_database_old_together(node: &mut Node) 
     Ok(())
 }
 
+pub fn such_a_node_starts_again_for_its_wallet(node: &mut Node) -> Result<()> {
+    a_start_stops_the_close(node, |_| ())?;
+    let running = node.command(&["recover"]).and_then(|_| node.start()).iter().count();
+    open_bug::expect_failure!("cln-cannot-start-beside-a-cluster-that-is-behind", running, right: 1, today: 0);
+    Ok(())
+}
+
 pub fn also_if_that_database_lacks_the_channel(node: &mut Node) -> Result<()> {
     let lose = |database: &mut Database| {
         database.rows.clear();
