@@ -66,3 +66,28 @@ The first play had 10,000 closes and 100 cheats beside 8,000 updates a second, a
 With eight cores for the chain, and 6,000 updates a second from three players, blocks came every 5 s as they should. All closes confirmed in 5 blocks, and all cheats were punished in 2.
 
 The first play went on to cut the power of a host, and then of a zone, which dropped their unflushed writes. Every answer was right, and all five were ready again afterwards. Its waits say nothing, since one player had under three of its eight cores.
+
+## Ten hosts
+
+Five hosts do not hold their share, so 15 were not run. What is left of question 2 is how long updates wait while a host or a zone loses power, and while a busy standby takes a dead host's replicas. That takes ten hosts, with eight cells and eight players.
+
+It was one play of 280 s on Zen 4 hosts, with the code of 9b197bac, default settings and the stores on a loop device. `repair_after_s` was 20. 20,000 a second here load each host as 30,000 would load 15. All 4.9 million updates were saved, and every answer was right.
+
+| | updates a second | p50, ms | p99 | the best and worst player's p99 | the longest wait, of the best and worst player |
+| --- | --- | --- | --- | --- | --- |
+| all up, 60 s | 10,000 | 11 | 86 | 30 to 141 | 56 to 344 |
+| all up, 60 s | 20,000 | 15 | 111 | 33 to 241 | 103 to 1,003 |
+| a host loses power, and returns after 5 s | 20,000 | 20 | 114 | 46 to 331 | 111 to 823 |
+| a zone of four hosts is cut off, and loses power | 20,000 | 50 | 420 | 183 to 662 | 396 to 1,646 |
+| it returns | 20,000 | 41 | 554 | 232 to 945 | 689 to 2,866 |
+| a host is lost, and five replicas move | 20,000 | 36 | 232 | 88 to 351 | 272 to 1,433 |
+
+**Every aim for the wait is missed.** The rate holds through each fault, where the last trial's nine hosts fell behind, and its longest wait for a zone was 19 s. All moves had ended 40 s after they began, or sooner.
+Other tenants took 0.2 to 1.8 cores of a host at 20,000 a second, and up to 5.2 at 10,000. The three players whose p99 was worst had each lost over two. An update cost the hosts 2,654 µs: 865 for the workers, 529 for the reading threads, 558 for the tunnel and 577 for flushing.
+
+By these costs 15 such hosts would save about 45,000 a second at most, and about 60,000 if they were like the first five. A p99 of 25 ms at that rate needs about twice the cores, or a network and disks that cost the hosts nothing.
+
+## An hour of turnover
+
+`turnover.scenario` ran on two cores of one machine, at e657a6da. Five channels opened and five closed each second, 3,000 were open at a time, and 1.08 million updates were saved.
+A replica's peak memory was 127 to 141 MiB after 20 minutes, and 131 to 146 after 60, with 14,000 channels pruned. The one that grew most went from 129 to 146. Its disk went round between 109 and 196 MiB, and was no higher in the second round. That is a small load, and has not been repeated at full size.
