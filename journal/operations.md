@@ -40,3 +40,11 @@ an id that is missing from it is now read from a majority.
 - `init` failed after writing the bundles when the layout named a password file, which cannot exist yet. It
   needed only the seed, and now loads only that.
 - promtool 2.42 rejects the OpenMetrics `info` type, so `build_info` is a gauge.
+
+## Smaller choices
+
+- Installing the package restarts nothing, since hosts that did so together would stop the cluster.
+- `status` counts towards its margin only the sound replicas that the node reaches, and keeps one that watches the chain. While no node runs, its links are unknown and all count.
+- A withdrawal checks again after the operator's answer. If the reserve has grown by up to a tenth meanwhile, it sends that much less. A transaction takes about 1,470 UTXOs. With no fee estimates, it goes by the lowest median feerate of the last three blocks.
+- The ledger's `node:` and `id:` prefixes make a spreadsheet keep those columns as text.
+- A reader that leaves early, such as `head`, is no error: a server goes on, and a command finishes its work. Only `status --watch`, `trace generate` and a starting `up` stop.
