@@ -56,3 +56,9 @@ At rest each agent took 1.4% of a core, the placer 0.8% and etcd 9%.
 
 `traces/pool.scenario` ran once on a quiet 32-core machine. Opening a million channels took 390 s on about 26 cores, so a limit of 480 s cut the run off after 60 of its 240 s, with no verdict.
 While the pool grew from 5 hosts, four samples of 5 s had a p99 of 10, 29, 9 and 99 ms, and a longest wait of 111 ms.
+
+## When a replica may move
+
+A replica moves or restarts only if its cell is no weaker without it. A ready one needs four ready peers, one that only votes needs four trusted ones, and one that does neither needs three. Beside a lost store, only a lost store moves. Spreading moves only ready replicas, and stops when a zone's hosts are within one of each other.
+
+A move gives way to another slot or standby if its successor has no room, or neither copies nor is accepted for 30 s. The wait for a repair starts again when the host's zone or the control plane returns. Once a replica of its host has been trusted, an agent stays that host under any other's bundle, and reports a fault.
