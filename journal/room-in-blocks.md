@@ -29,3 +29,8 @@ The six blocks are a main promise, and the thin penalty loses no money by waitin
 - The closes that give way first bid 2% over the going rate, as before. A penalty that cannot pass the older, dearer ones bids those same 2%, and lost the tie. They now bid 1%.
 - Equal closes first got room in the order of their ids, and coins by the value of their HTLCs. Some with room then had no coin, and closes with HTLCs came last, where the twentieth that they hold back put 703 of 10,000 under a jump in fees. Both then went by value.
 - Counting each sibling as having our backlog, as the premiums do, would let one large cluster among twelve send only a sixth of a block. So the limit of 1.9 blocks counted our own closes alone.
+
+## Relay
+
+Bitcoin Core relays 14 to 35 transactions a second, so the 20,000 of 10,000 closes take 10 to 24 minutes to reach the miners, and a block that comes sooner cannot be filled.
+With blocks at random times, that makes the last closes late in about one mass close of 9 at the lower speed, and one of 80 at the higher.
