@@ -45,7 +45,8 @@ The first three answers often include a replica that is behind, which would have
 they differ, the read waits up to 20 ms for the other two.
 
 A page is 8 MiB and is fetched all at once, which makes it the window as well. Listing the next page meanwhile was not built: that saves one
-round trip in every 8 MiB. The times are in [the client's page](../docs/client.md#values).
+round trip in every 8 MiB. Reading 10,000 values of 3 KB took 0.18 s, and 24,000 of 64 KB took 6 s from five replicas and 5 s from three.
+Those are single runs of `TMPDIR=/dev/shm cargo test --workspace --test sockets time_puts -- --ignored --nocapture`, in the dev profile over loopback, on 32 cores at a load of about 90.
 
 ## Order
 
