@@ -36,3 +36,5 @@ which is the whole block as JSON. Following the siblings' coins instead would ta
 The addresses are in a file of their own, because `init` would lose an operator's comments in rewriting the cluster files, and one file then serves the whole fleet.
 
 Siblings' penalties and sweeps spend no fee coin, and are [known by the address that they pay](bugs/siblings-penalties-outbid-each-other.md).
+
+A cluster cannot see what its siblings bid. So after a block that is half theirs, a penalty or an HTLC at risk opens at three times the going rate. So do up to 200 closes that were ordered within fewer than 6 blocks, for their last block.

@@ -1,4 +1,4 @@
-//! An LDK router with no disk, killed in mid-payment and replaced by a standby. See docs/ldk.md.
+//! An LDK router with no disk, killed in mid-payment and replaced by a standby. See testing/ldk-rig/README.md.
 
 mod adoption;
 mod app;

@@ -1,4 +1,5 @@
-//! Many LDK routers with no disks, on one cluster or on one each, between stock peers. See docs/fleet.md.
+//! Many LDK routers with no disks, on one cluster or on one each, between stock peers.
+//! See testing/ldk-rig/README.md.
 
 mod account;
 mod hosts;

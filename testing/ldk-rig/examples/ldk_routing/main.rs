@@ -1,4 +1,4 @@
-//! Three LDK nodes, A to B to C, with B's channels guarded by a local cluster. See docs/ldk.md.
+//! Three LDK nodes, A to B to C, with B's channels guarded by a local cluster. See testing/ldk-rig/README.md.
 
 mod adopted;
 mod backups;
