@@ -11,7 +11,7 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 5. **Runs that are owed on today's code:** 20,000 each of storms, answers and insured sieges (1,900 sieges ran, and lost nothing), five mass closes and five surges at full size, and all the mutants. The fixed siege seeds now draw other scenes, so more mutants may survive. Fresh storms found a new fault about every 7,500.
 6. **One planner** was not attempted, and `crates/claims/src` has grown. `forks.rs` stays, for images that a false word or an earlier release lets in.
 7. `claims` and `ledger` were timed up to 160,000 closes. `ledger` would take over 2 s for 40,000 that all have anchors.
-8. The manual is not rewritten, and most of `docs/performance.md` is from earlier releases. The table of stalls in `docs/storage.md` predates the marks.
+8. The manual is not rewritten, and most of `docs/performance.md` is from earlier releases. [The table of stalls](durable-witness.md#trust-after-a-reboot) predates the marks.
 
 ## Gaps known from reading, with no test
 

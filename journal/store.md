@@ -72,3 +72,14 @@ Each rule was removed in turn.
 | the manifest is not verified | nothing, until a test was added for it |
 
 60,000 seeds of ten lives each passed. Fuzzing for 200 s a target found nothing: 2.4 million runs of the log, 6.1 million of messages into a replica, and 8.0 million of traces.
+
+## Benchmarks
+
+```sh
+cargo run --release -p quorumwatch-store --example bench          # five stores on one disk
+cargo run --release -p quorumwatch-store --example bench -- --replicas 1 --channels 1000000 --rate 30000
+cargo run --release -p quorumwatch-store --example bench -- --replicas 1 --rate 30000 --spikes 4  # when waits were long
+cargo run --release -p quorumwatch-store --example age            # each cost of history against its age
+cargo run --release --example rebuild -- --values-gb 6            # or --history-gb; after cargo build --release
+cargo run --release -p quorumwatch-store --example flush_methods  # the disk alone
+```
