@@ -2,7 +2,7 @@
 
 The project's checker was written alongside the system, and its scenarios each make one kind of trouble. So a
 second checker was written from the promises and the record's format alone, in another language, with random
-traces in which everything overlaps. [docs/audit.md](../docs/audit.md) has the method. Both checkers judged every
+traces in which everything overlaps. [Its README](../testing/audit/README.md) has the method. Both checkers judged every
 run, and each disagreement was followed to its cause.
 
 ## Runs
@@ -391,7 +391,7 @@ A run at 30,000/s followed, at `eca7133` with seed 13002. Its machines saved abo
 | 18 of 1,562 cheats had an output taken after the third block | In the five that I followed, the cheater's second stage split the penalty, and left HTLCs of 20,000 to 35,000 sat to pay for themselves. Such a claim keeps a third of its budget back, so it bids little over the going rate. Two missed a block in which that rate went from 50 to 120 sat/vB. Three bid 126 just after 10,000 of our own closes had begun to fill the blocks. All were taken within 5 blocks. |
 | 25 of 14,916 closes were late | The three that I followed were ordered within 2 blocks during the blackout. The rejoin took 3.4 s, and fees went from 2 to 120 just before the freeze. |
 
-Both runs were repeated with the same seeds at `35a11ac`, and [the manual](../docs/audit.md#results) has their figures. The one at 3,000/s passed, with no late close. The one at 30,000/s had 51 late cheats
+Both runs were repeated with the same seeds at `35a11ac`, and [the section on 0.3.0](#the-runs-of-030-on-separate-machines) has their figures. The one at 3,000/s passed, with no late close. The one at 30,000/s had 51 late cheats
 and 23 late closes. The late revoked outputs held 20,000 to 40,000 sat each. I did not find out why there were more than before. One balance of our own was swept in the fourth block, across the last blackout.
 
 The replay's own checker, which knows of no outside fault, called one close of that run needless. The channel had held an overdue HTLC until a second or so before it was sealed, and its commitment went out 14 s later, after an outage.
@@ -401,6 +401,50 @@ The traffic used to start by itself, and the faults had to be started within 30 
 
 The upgrade check first had a few thousand updates, which never left the old release's log, so it would not have touched the move of history. A run of 750,000 more left seven files, and
 the old releases merge at eight. With 1,100,000 the history is merged before the upgrade.
+
+## The runs of 0.4.0, on one machine
+
+These ran at 916600e, with 3,000 updates a second over 40,000 channels. After it, two small fixes were undone, and the LDK guard's check of adopted peers changed. Each machine of the acts was an address on loopback, with an ext4 of its own that a power cut shut down unflushed.
+The acts were 3 s apart, with 16 power cuts, 27 kills, 5 pauses, 43 cut links, 8 full and 5 hung disks, 14 empty starts, 3 restores and 23 restarts of the client.
+
+| run | cores | verdict | updates saved | closes in time | cheats in time |
+| --- | --- | --- | --- | --- | --- |
+| all acts, seed 13005 | 16 | **every promise kept**, with 13 stalls of 105 s in all | 1,108,505 | 14,970 of 14,970 | 1,832 of 1,832 |
+| the same | 8, saturated | **safety kept, closes late** | 1,065,227 | 9,933 of 14,959 | 1,800 of 1,800 |
+| a pause, two kills and 10,000 closes | 16 | every promise kept, at a p99 of 31 ms | 271,306 | 10,020 of 10,020 | 60 of 60 |
+| the same | 8, saturated | every promise kept, at a p99 of 5.8 s | 271,320 | 10,020 of 10,020 | 60 of 60 |
+
+- If untrusted replicas count too, 57 closes and 13 penalties of the first run were late.
+- **A close that is due within 2 blocks can be late** after a blackout, while thousands that reorgs have undone are sent again and fees jump. At bcca9e9, with `--short` and 300 updates a second, 34 of 15,043 were, most by 2 to 5 blocks.
+- The [upgrades](../testing/audit/README.md#across-an-upgrade) from all three releases lost nothing. While 0.3.0 rolled under 3,000 updates a second, the longest wait was 69 ms.
+
+## The runs of 0.3.0, on separate machines
+
+These are single runs of commit `35a11ac`, each on six 8-core virtual machines that shared their hosts with other work. No delay was added, and a round trip between such machines took 2 to 3 ms.
+
+| | 3,000 updates/s | 30,000 updates/s offered, `--short` |
+| --- | --- | --- |
+| seed | 13005 | 13002 |
+| verdict | **every promise kept** | **safety kept, two deadlines broken** |
+| power cuts that dropped unflushed writes | 16 | 10 |
+| disks unmounted, dead, full, hung | 12, 2, 8, 5 | 7, 2, 3, 2 |
+| pauses, partitions, restarts of the client | 5, 3, 25 | 3, 3, 34 |
+| updates saved | 1,329,509 | 6,479,819 |
+| revoked broadcasts, lost saves, saves or broadcasts by a minority | none | none |
+| cheats punished in full within 3 blocks of any three being connected | 1,894 of 1,894 | 1,539 of 1,590 |
+| closes in time | 14,965 of 14,965 | 14,859 of 14,882 |
+| closes that were late if untrusted replicas count too | 44 | 100 |
+| stalls beside a connected majority | 12, of 107 s in all | 6, of 63 s in all |
+| longest wait of a sent update with a trusted majority | 2.4 s | 5.7 s |
+
+- **The machines did not hold 30,000 updates a second.** Five healthy replicas saved about 20,000, so updates queued in the player for up to 294 s.
+- **Small revoked HTLCs were taken late.** In the 51 late cheats, each revoked output that was late held 20,000 to 40,000 sat, with fees at 120 sat/vB. Every cheat was punished in full within 7 blocks.
+- **Closes that were due within 2 blocks were late.** Those that were traced had been ordered in a blackout, and fees jumped as that ended.
+
+Today such a penalty bids past our own closes, and such a close heeds the last block. The runs have not been repeated with those rules.
+
+At the same commit, both [upgrades](../testing/audit/README.md#across-an-upgrade) lost nothing. The longest wait of an update was 0.03 s while the replicas rolled from 0.2.0, 0.17 s while the gateway was
+replaced, and 0.8 s across the upgrade from 0.1.0.
 
 ## The tests, from `4bd93d2` to `b12e5a8`
 

@@ -49,7 +49,7 @@ and it has lost nothing (`readmit-by-quorum`). If it did not, B and C could save
 
 ## The delay
 
-`examples/outages.rs` in `testing/sim` runs the real replicas for 20 plans of 600 s in each row, and [Testing](../docs/testing.md#waiting-under-overlapping-faults) describes the plans. With no exclusion, the rule is c3ff13a's.
+`examples/outages.rs` in `testing/sim` runs the real replicas for 20 plans of 600 s in each row, and the plans are [below](#the-plans). With no exclusion, the rule is c3ff13a's.
 Each figure is the share of the time with a connected majority in which nothing was saved.
 
 | plans | no exclusion | 25 s | 2 s | 0.5 s | 25 s, or 2 s after a reboot |
@@ -134,3 +134,15 @@ At 2 Mbit/s it still sent 24 MB, because requests timed out in the gap between t
 
 A full disk that rejoined copied until its reserve was gone, and could then flush nothing. Forbidding all copies would stop a blackout's recovery on five full disks, which differ by the updates that were in flight.
 So it copies nothing while three peers have room, and otherwise only a page that lacks at most 1,024 updates.
+
+## The plans
+
+These ran before the marks, with one channel and 20 ten-minute plans a row. The last row has 8 plans of four hours (`long-repairs --seeds 8`). Short faults are crashes, power cuts, pauses and partitions, of a machine or a zone, for 1 to 30 s.
+
+| plan | with no exclusion | by default | with `exclude_after_s = 25` |
+| --- | --- | --- | --- |
+| a short fault about every 10 s | 8.3% | 8.3% | 7.6% |
+| one machine or zone after another is down for 1 to 3 minutes, and a short fault comes about every 30 s | 21.8% | 21.8% | 10.9% |
+| the same, but they are cut off | 19.8% | 19.8% | 10.9% |
+| one zone after another is cut off for 1 to 60 s, each at the instant at which the last returns | 0 | 0 | 34.7% |
+| one machine or zone after another is down for 1 to 2 hours, and a short fault comes about every 15 minutes | 36.1% | 18.5% | 16.6% |

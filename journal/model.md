@@ -32,7 +32,7 @@ One draft let a rejoining replica learn a peer's vector when the peer answered. 
 
 ## Results
 
-No property was broken in any search. The bounds are in docs/model-check.md. Times are for six cores of a busy 32-core Xeon, so they are rough. Peak memory was 15 GiB.
+No property was broken in any search. The bounds are in [the models' README](../testing/model/README.md#searches). Times are for six cores of a busy 32-core Xeon, so they are rough. Peak memory was 15 GiB.
 
 | focus | states | depth | seconds |
 | --- | --- | --- | --- |
@@ -58,3 +58,18 @@ The search found no bug. Reading `crates/quorum` closely enough to mirror it fou
 - After meeting one seal, a writer could read again and propose a second valid update for the same epoch and `seq`, while three shares of the first existed. The model keeps this behaviour under `retries`, and shows it safe as long as the writer never opens what it gave up. The writer now refuses the channel instead.
 - A replica merged the vector of any message, so an operator's certificate was enough to make all five doubt themselves. Operators' vectors are now ignored.
 - A replica that slept between finding a reason to close and its turn to freeze acted on the old reason. The reason now expires.
+
+## What catches each dropped rule
+
+Rules can be dropped only in the model. `--help` describes each.
+
+| first property broken | without |
+| --- | --- |
+| `NeverRevoked` | `seal-stops-updates`, `copy-keeps-seal`, `three-seals`, `choose-tail`, `look-heeds-seal`, `rejoin-keeps-seal`, `born-once`, `births-apart`, `keys-of-birth`, `only-founders-are-whole`, `stop-at-three-lost`, `expose-replaced-disk`, `replace-first`, `replace-one-store`, `right-replace`, `no-three-rollbacks`, `lost-store-asks-three`, `recall-needs-certificate` |
+| `OneFrozenState` | `choose-accepted`, `refuse-lower-ballot`, `three-votes`, `vote-on-no-state`, `tombstone-never-votes` |
+| `NoUncheckedSecret` | `check-before-release`, `check-before-copying` |
+| `NoInvalidFreeze` | `check-before-showing` |
+| `NamedStateIsFound` | `name-only-saved` |
+| `OneUpdatePerSeq` | `settle-by-digest` |
+| `ReadStaysTrue` | `outrank-unseen-tails`, `confirm-tip`, `three-vetoes`, `veto-as-an-update` |
+| `SavedNeverLost` | `flush-before-answer`, `three-shares`, `three-reads`, `refuse-lower-epoch`, `read-raises-promise`, `adopt-tail`, `restamp`, `order-attempts`, `copy-only-higher`, `three-acceptances`, `look-heeds-promise`, `keep-until-saved`, `doubt-unproven-disk`, `identical-vectors`, `unique-incarnation`, `larger-rejoin-quorum`, `rejoin-keeps-promise`, `fetch-from-same-life`, `two-bad-disks`, `exclude-after-copying`, `exclude-from-trusted`, `exclude-while-retired`, `two-excluders`, `both-exclude`, `doubted-excludes-nobody`, `readmit-first`, `readmit-by-quorum`, `only-trusted-save-facts` |

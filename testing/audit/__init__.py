@@ -1,1 +1,1 @@
-"""An independent check of quorumwatch's promises. See docs/audit.md."""
+"""An independent check of quorumwatch's promises. See README.md."""
