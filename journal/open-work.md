@@ -4,14 +4,14 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 
 ## Next, worst first
 
-1. **A possible loss, not traced:** [a split that never confirms](bugs/unconfirmed-split-starves-a-claim.md), in one of 7,000 storms with no fee estimates. It may come from the new split ahead of admission. It goes before more speed work.
-2. **Worse than 0.6.0.** The recommended wallet admits 17 large forwards on separate channels at once, since free slots count. The real disk of a single image stops a sound cluster until `attest --not-rolled-back`, and [can then bring back a denied step](bugs/unvetoed-step-comes-back.md). On one core, updates wait seconds for a mass close.
-3. **Built, and held for a tester.** Branch `held-flush` flushes log and witness side by side, and has two departures from today's promises that need a second reader. Branch `held-writer` has one reader and a spin, but is slower at 15,000 a second without `start_on`. `held-storm-2353` keeps the commit of item 1.
-4. **No target of scale or speed is met** ([the cell](crowd-queue.md), [the wait](time-table.md)). Not begun: halving the packets, pacing returns, idle replicas, cores for busy threads, the gateway, LDK's hop, and separate machines. With 600 nodes on two crowded cores, one still waits 10 s.
-5. **Runs that are owed on today's code:** 20,000 each of storms, answers and insured sieges (1,900 sieges ran, and lost nothing), five mass closes and five surges at full size, and all the mutants. The fixed siege seeds now draw other scenes, so more mutants may survive. Fresh storms found a new fault about every 7,500.
+1. **A loss:** [blind claims can outspend their insurance](bugs/blind-claims-can-outspend-their-insurance.md), in 2 of 128 sieges in which no node answers `getblockstats` and the estimates are stale. It goes before more speed work. Branch `held-blind` has a start. The first mend, `plan/unseen.rs`, has no mutant and no tester.
+2. **Worse than 0.6.0.** The replicas take 15% more CPU at 3,000 updates a second. The recommended wallet admits 17 large forwards on separate channels at once. The real disk of a single image stops a sound cluster until `attest --not-rolled-back`, and [can then bring back a denied step](bugs/unvetoed-step-comes-back.md). In a busy cell a failure costs a call up to 20 ms more. One writer now has one reader, and its 30,000 a second on separate machines has not been repeated.
+3. **Nearly every target of speed and scale is missed** ([one machine](time-table.md#every-target-at-9b197bac), [the pool](pool-on-machines.md)). Five hosts do not hold their share, so 15 were not run. Not begun: pacing a returning replica's load and look-ups, the duty's travel, and the waits at a million channels. Branch `held-hops` has untested work on the gateway and LDK's hop. `overload-starves-one-node` and `full-pool-makes-updates-wait` are still seen.
+4. **Core Lightning** [cannot start beside a cluster that is behind](bugs/cln-cannot-start-beside-a-cluster-that-is-behind.md). The trial's week was repeated by a reader of the code, without Prometheus, the books, a fee spike or a drain. The standby's fencing and the close script have no model.
+5. **Runs that are owed on today's code:** 20,000 each of storms, answers and insured sieges, five mass closes and five surges at full size, and all the mutants. Commits of this release have since had about 21,000 storms, 1,200 answers and 2,900 sieges. Fresh storms find a new fault about every 8,000.
 6. **One planner** was not attempted, and `crates/claims/src` has grown. `forks.rs` stays, for images that a false word or an earlier release lets in.
 7. `claims` and `ledger` were timed up to 160,000 closes. `ledger` would take over 2 s for 40,000 that all have anchors.
-8. The manual is not rewritten, and most of `docs/performance.md` is from earlier releases. [The table of stalls](durable-witness.md#trust-after-a-reboot) predates the marks.
+8. **The manual** has 38,000 words against 35,000, since `docs/performance.md` is uncut and mostly from earlier releases. So `scripts/check_docs.py` fails, and is not in CI. Its commands were not run again after the rewrite, and protocol rules were mostly checked against the old text. `scripts/update_cost.py` has never built the last release itself.
 
 ## Gaps known from reading, with no test
 
@@ -27,11 +27,12 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 - If a value is unreadable on all five replicas, no live one moves until it is put again. Nor can one be drained while its peers cannot give some history.
 - Pools: a machine that has never served cannot check its first bundle if it is addressed by name. One with a new address stays the old host. A successor that never gets within 2 s of the load copies for ever.
 - A replica that has missed a revocation and reaches no peer still takes `attest`, `replace` and `admit` from the thief. A gateway that stalls through its pause of 3 s can pass a thief's call on.
-- The store's crash test fails at seed 3753, beyond its usual 1,500. Its judge forgets what was answered before a wipe.
+- A store that loses its power, and begins to rejoin while its witness is away, can end as unwitnessed where 0.6.0's was whole. It keeps its answers, but needs `attest` in a blackout.
 
 ## Not checked
 
 - **No second reader or tester:** wire 5, the pool's upgrade, `recover`'s silence, root's files, the equal retry and its rule in the simulator's judge, and most fixes of the testers' finds. Nor two changed set-ups: the wallet of `test_forwards_of_a_calm…`, and the narrowed warning in the test of a change of bucket.
+- **No tester:** the testers' own mends of a superseded replica's new life and of a late put's call for `attest`, and vouchers in a cell that is short of cores, which have no test either. `own_cores` has met neither separate hosts nor a real cgroup partition, and the spacing's last thresholds were not timed alone.
 - **Weaker, by second readers:** LDK's `waiting_closes::…last_step` and `borrowed_funding`, and the judge in `optimum.rs` by 1.5%. The simulator's restores no longer ask that a held close is kept. [Older ones](checks-of-0.6.0.md#checks-that-had-become-weaker) remain.
 - **No tester either:** the mends that testers made themselves, the split ahead of admission, the deferred commitment's mend, and the restaged `lost_forwards` scene. The crowd's rules had only three runs of one scene by someone else. Contests were modelled after the code, and revocation, the deferred commitment and the doubt from a close have no model.
 - **Looser:** four cases in the simulator's judges ([three](bugs/judge-miscounts-bad-disks.md), and the restores' operator may dismiss a contest), `one_coin_backs…`, `two_blocks_are_enough…`, and four tests whose wallets grew by a tenth.
@@ -64,3 +65,11 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 | `hosts` and `share` on a starved host; `reconnect` before P-256; 600 nodes on two cores | Overload, with stalls over 5 s in the last two. [The journal](crowd-queue.md) has them |
 | The reproduction of a backup that alerts nobody | It looks for `deploy` beside the old place of `faults`. A copy with the new path passes, and `test_monitoring.py` replaces it |
 | The testers of contests, admission and certificates | A merge of values, a false doubt, a false stop, two security holes and a revocation that did nothing. All are fixed |
+| Storm 2353, and 26 of 60 blind sieges | The storm's judge left no time for a bid, but its trace showed [a split](bugs/unconfirmed-split-starves-a-claim.md) and [climbs](bugs/blind-climbs-lose-insured-htlcs.md) that lost HTLCs. Both are fixed, but for item 1 |
+| Storm 61001325, 1 of 8,000 | [A late put](bugs/late-put-calls-for-attest.md), which is fixed |
+| A zone that reboots before a successor has rejoined, 1 of 21 | [Mended](bugs/zone-reboot-after-a-repair-once-asked-for-replace.md) on the virtual clock. That it was this run's cause is inferred |
+| 10,000 closes on five hosts, the first of two plays | [The simulated chain was starved](pool-on-machines.md#closes-and-power-cuts), and mined five blocks in 0.7 s |
+| New tests of Core Lightning: a standby's refusal 2 of 5, fresh addresses 1 of 10, and a sweep within 90 blocks once | The signer closed its socket before it printed. The others mined before the broadcast, by reading. All are mended |
+| Two rounds on real disks, and the testers of the flush and of Core Lightning | A late copy that was refused, a store that stopped copying, two revoked commitments and a standby that ended its node. No release had them, and all are fixed |
+| 600 nodes on two cores, and 200 at twice the top rate | Gaps of 12 and 27 s, and of 2.6 s. [Seen](bugs/overload-starves-one-node.md) |
+| Two new tests of asking three replicas | They failed their first, guessed limits, and were loosened |

@@ -85,7 +85,7 @@ It was one play of 280 s on Zen 4 hosts, with the code of 9b197bac, default sett
 **Every aim for the wait is missed.** The rate holds through each fault, where the last trial's nine hosts fell behind, and its longest wait for a zone was 19 s. All moves had ended 40 s after they began, or sooner.
 Other tenants took 0.2 to 1.8 cores of a host at 20,000 a second, and up to 5.2 at 10,000. The three players whose p99 was worst had each lost over two. An update cost the hosts 2,654 µs: 865 for the workers, 529 for the reading threads, 558 for the tunnel and 577 for flushing.
 
-By these costs 15 such hosts would save about 45,000 a second at most, and about 60,000 if they were like the first five. A p99 of 25 ms at that rate needs about twice the cores, or a network and disks that cost the hosts nothing.
+By these costs 15 such hosts would save about 48,000 a second at most, and about 60,000 if they were like the first five. A p99 of 25 ms at that rate needs about twice the cores, or a network and disks that cost the hosts nothing.
 
 ## An hour of turnover
 
