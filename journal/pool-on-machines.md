@@ -82,7 +82,7 @@ It was one play of 280 s on Zen 4 hosts, with the code of 9b197bac, default sett
 | it returns | 20,000 | 41 | 554 | 232 to 945 | 689 to 2,866 |
 | a host is lost, and five replicas move | 20,000 | 36 | 232 | 88 to 351 | 272 to 1,433 |
 
-**Every aim for the wait is missed.** The rate holds through each fault, where the last trial's nine hosts fell behind, and its longest wait for a zone was 19 s. All moves had ended 40 s after they began, or sooner.
+**Every aim for the wait is missed.** The rate holds through each fault, where the last trial's nine hosts fell behind, and its longest wait for a zone was 19 s. All moves had ended when I looked, about 80 s after they began.
 Other tenants took 0.2 to 1.8 cores of a host at 20,000 a second, and up to 5.2 at 10,000. The three players whose p99 was worst had each lost over two. An update cost the hosts 2,654 µs: 865 for the workers, 529 for the reading threads, 558 for the tunnel and 577 for flushing.
 
 By these costs 15 such hosts would save about 48,000 a second at most, and about 60,000 if they were like the first five. A p99 of 25 ms at that rate needs about twice the cores, or a network and disks that cost the hosts nothing.
