@@ -123,7 +123,7 @@ This is the first timing of all the changes together. [The manual](../docs/perfo
 | the longest wait as a host fails and returns | 50 ms | 119 (94–136) | missed, at 2.4 times |
 | the same for a zone | 50 ms | 62 (54–78) | missed by 24% |
 | the same with one or two slow disks or links | 50 ms | 22 (20–28) | **met** |
-| the longest wait when 1,000 nodes restart | 1 s | no result: the scene had not ended when three runs were stopped at 50 s, and three on a very busy host at 72 s. The cause was not traced | unknown |
+| the longest wait when 1,000 nodes restart | 1 s | 1.85 s, in one run on a machine with other work. Six earlier runs were stopped at 50 or 72 s, and the scene takes 65 | missed |
 | saved in overload, to the top rate | 0.9 | 4,386 a second (4,360–4,395), but the top rate was not timed | unknown |
 | the worst-served node's share in overload | 0.5 | 0.66 (0.63–0.72) | **met** |
 | an idle replica's use of a core | 0.5% | 3.7% (3.2–4.3). 0.6.0 took 6.9% (6.3–7.1), but on a very busy host | missed, at 7 times |
