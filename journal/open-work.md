@@ -4,7 +4,7 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 
 ## Next, worst first
 
-1. **A loss:** [blind claims can outspend their insurance](bugs/blind-claims-can-outspend-their-insurance.md), in 2 of 128 sieges in which no node answers `getblockstats` and the estimates are stale. It goes before more speed work. Branch `held-blind` has a start. The first mend, `plan/unseen.rs`, has no mutant and no tester.
+1. **A loss:** [blind claims can outspend their insurance](bugs/blind-claims-can-outspend-their-insurance.md), in 2 of 128 sieges in which no node answers `getblockstats` and the estimates are stale. It goes before more speed work. The first mend, `plan/unseen.rs`, has had no tester. Branch `held-blind` has its mutant, and a rule that leaves 1 loss in 1,086. It is held back because that loss, seed 32053, is new and not traced.
 2. **Worse than 0.6.0.** The replicas take 15% more CPU at 3,000 updates a second. The recommended wallet admits 17 large forwards on separate channels at once. The real disk of a single image stops a sound cluster until `attest --not-rolled-back`, and [can then bring back a denied step](bugs/unvetoed-step-comes-back.md). In a busy cell a failure costs a call up to 20 ms more. One writer now has one reader, and its 30,000 a second on separate machines has not been repeated.
 3. **Nearly every target of speed and scale is missed** ([one machine](time-table.md#every-target-at-9b197bac), [the pool](pool-on-machines.md)). Five hosts do not hold their share, so 15 were not run. Not begun: pacing a returning replica's load and look-ups, the duty's travel, and the waits at a million channels. Branch `held-hops` has an LDK hop of two commits in place of three, which awaits its tester, and two designs for the gateway that lost. `overload-starves-one-node` and `full-pool-makes-updates-wait` are still seen.
 4. **Core Lightning** [cannot start beside a cluster that is behind](bugs/cln-cannot-start-beside-a-cluster-that-is-behind.md). The trial's week was repeated by a reader of the code, without Prometheus, the books, a fee spike or a drain. The standby's fencing and the close script have no model.
@@ -32,7 +32,7 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 ## Not checked
 
 - **No second reader or tester:** wire 5, the pool's upgrade, `recover`'s silence, root's files, the equal retry and its rule in the simulator's judge, and most fixes of the testers' finds. Nor two changed set-ups: the wallet of `test_forwards_of_a_calm…`, and the narrowed warning in the test of a change of bucket.
-- **No tester:** the testers' own mends of a superseded replica's new life and of a late put's call for `attest`, and vouchers in a cell that is short of cores, which have no test either. `own_cores` has met neither separate hosts nor a real cgroup partition, and the spacing's last thresholds were not timed alone.
+- **Read by someone else, but with no tester:** the testers' own mends of a superseded replica's new life and of a late put's call for `attest`, and of a store that stopped copying. Vouchers in a cell that is short of cores have no test. `own_cores` has met neither separate hosts nor a real cgroup partition, and the spacing's last thresholds were not timed alone.
 - **Weaker, by second readers:** LDK's `waiting_closes::…last_step` and `borrowed_funding`, and the judge in `optimum.rs` by 1.5%. The simulator's restores no longer ask that a held close is kept. [Older ones](checks-of-0.6.0.md#checks-that-had-become-weaker) remain.
 - **No tester either:** the mends that testers made themselves, the split ahead of admission, the deferred commitment's mend, and the restaged `lost_forwards` scene. The crowd's rules had only three runs of one scene by someone else. Contests were modelled after the code, and revocation, the deferred commitment and the doubt from a close have no model.
 - **Looser:** four cases in the simulator's judges ([three](bugs/judge-miscounts-bad-disks.md), and the restores' operator may dismiss a contest), `one_coin_backs…`, `two_blocks_are_enough…`, and four tests whose wallets grew by a tenth.
