@@ -98,3 +98,12 @@ Updates pay for it: on such a core they wait for seconds, also in a run where th
 The order of bids was measured by itself only on the virtual clock. There slow replicas had 1,180 later closes out after 5 s, in place of 123.
 
 We had taken the scene for a regression from 0.6.0. Side by side, one run of each showed none. The higher fees need no cause of their own, since a close's premium grows with each block that it waits, and the same build paid 1.22 and 1.40.
+
+## Again, after the work on speed
+
+At 86f30281, five runs of each with new seeds, on a 32-core machine that ran nothing else. None had a late close or penalty.
+
+| | closes | slowest freeze, ms | cheats | updates' p99, ms |
+| --- | --- | --- | --- | --- |
+| 10,000 closes at 3,000 a second, with a pause, two kills and rising fees | 6 blocks, at 1.04 times the least fee | 762 to 1,259 | 60 in 2 blocks | 6.9 to 8.3 |
+| `crowd-surge` | 1 block | 353 to 436 | 50 in 2 blocks | up to 16,000, in overload |

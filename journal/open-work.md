@@ -8,7 +8,7 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 2. **Worse than 0.6.0.** The replicas take 15% more CPU at 3,000 updates a second. The recommended wallet admits 17 large forwards on separate channels at once. The real disk of a single image stops a sound cluster until `attest --not-rolled-back`, and [can then bring back a denied step](bugs/unvetoed-step-comes-back.md). In a busy cell a failure costs a call up to 20 ms more. One writer now has one reader, and its 30,000 a second on separate machines has not been repeated.
 3. **Nearly every target of speed and scale is missed** ([one machine](time-table.md#every-target-at-9b197bac), [the pool](pool-on-machines.md)). Five hosts do not hold their share, so 15 were not run. Not begun: pacing a returning replica's load and look-ups, the duty's travel, and the waits at a million channels. Branch `held-hops` has an LDK hop of two commits in place of three, which awaits its tester, and two designs for the gateway that lost. `overload-starves-one-node` and `full-pool-makes-updates-wait` are still seen.
 4. **Core Lightning** [cannot start beside a cluster that is behind](bugs/cln-cannot-start-beside-a-cluster-that-is-behind.md). The trial's week was repeated by a reader of the code, without Prometheus, the books, a fee spike or a drain. The standby's fencing and the close script have no model.
-5. **Runs that are owed on today's code:** 20,000 each of storms, answers and insured sieges, five mass closes and five surges at full size, and all the mutants. Commits of this release have since had about 21,000 storms, 1,200 answers and 2,900 sieges. Fresh storms find a new fault about every 8,000.
+5. **Runs that are owed on today's code:** 20,000 each of storms, answers and insured sieges, and all the mutants. Commits of this release have since had about 21,000 storms, 1,200 answers and 2,900 sieges. Fresh storms find a new fault about every 8,000.
 6. **One planner** was not attempted, and `crates/claims/src` has grown. `forks.rs` stays, for images that a false word or an earlier release lets in.
 7. `claims` and `ledger` were timed up to 160,000 closes. `ledger` would take over 2 s for 40,000 that all have anchors.
 8. **The manual** has 38,000 words against 35,000, since `docs/performance.md` is uncut and mostly from earlier releases. So `scripts/check_docs.py` fails, and is not in CI. Its commands were not run again after the rewrite, and protocol rules were mostly checked against the old text. `scripts/update_cost.py` has never built the last release itself.
