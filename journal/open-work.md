@@ -73,3 +73,4 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 | Two rounds on real disks, and the testers of the flush and of Core Lightning | A late copy that was refused, a store that stopped copying, two revoked commitments and a standby that ended its node. No release had them, and all are fixed |
 | 600 nodes on two cores, and 200 at twice the top rate | Gaps of 12 and 27 s, and of 2.6 s. [Seen](bugs/overload-starves-one-node.md) |
 | Two new tests of asking three replicas | They failed their first, guessed limits, and were loosened |
+| CI at 86f30281, in `ldk_routing` | The scene ordered a cooperative close straight after a payment, and LDK refuses one while a monitor update is in flight. That cause is from reading. The scene now waits until LDK takes the order, and nobody else has read that change |

@@ -98,9 +98,13 @@ pub fn all(world: &mut World<Guard>, routed: Path) -> Result<()> {
 }
 
 fn cooperate(world: &mut World<Guard>, path: &Path, owed: &mut Owed) -> Result<()> {
-    let refused = |cause| anyhow!("LDK refused to close: {cause:?}");
-    world.a.manager.close_channel(&path.ab.id, &world.b().id()).map_err(refused)?;
-    world.b().manager.close_channel(&path.bc.id, &world.c.id()).map_err(refused)?;
+    // LDK refuses while the last payment's monitor update is still on its way to the cluster.
+    let (mut by_a, mut by_b) = (false, false);
+    world.run_until("LDK to begin both closes", |world| {
+        by_a = by_a || world.a.manager.close_channel(&path.ab.id, &world.b().id()).is_ok();
+        by_b = by_b || world.b().manager.close_channel(&path.bc.id, &world.c.id()).is_ok();
+        by_a && by_b
+    })?;
     world.run_until("the closes to be agreed", |world| {
         world.b().channel(path.ab.id).is_err() && world.b().channel(path.bc.id).is_err()
     })?;
