@@ -74,3 +74,4 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 | 600 nodes on two cores, and 200 at twice the top rate | Gaps of 12 and 27 s, and of 2.6 s. [Seen](bugs/overload-starves-one-node.md) |
 | Two new tests of asking three replicas | They failed their first, guessed limits, and were loosened |
 | CI at 86f30281, in `ldk_routing` | The scene ordered a cooperative close straight after a payment, and LDK refuses one while a monitor update is in flight. That cause is from reading. The scene now waits until LDK takes the order, and nobody else has read that change |
+| `ldk_routing`, 4 of 7 copies that ran at once, at a load of 250 | All had passed the mended close. The scenes of an adopted close then failed with "B has not read the payment", and once in waiting for its commitment to be saved. **Not traced.** It is not an unsettled first payment, for which the scene already waits |
