@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options tried, their numbers
 machine that it names. [docs/](../README.md#documentation) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
 
 [bugs/](bugs) has a file for each bug, whether open, fixed or a stated limit: who found it, how it showed, its cause, its fix or what was tried, and its test.
-[open-work](open-work.md) says what is left to do, [checks-of-0.6.0](checks-of-0.6.0.md) how the last release was checked, and [unreleased-work](unreleased-work.md) what the history holds beside the releases.
+[open-work](open-work.md) says what is left to do, [checks-of-0.7.0](checks-of-0.7.0.md) and [checks-of-0.6.0](checks-of-0.6.0.md) how the last two releases were checked, [finds-on-0.7.0](finds-on-0.7.0.md) what the earlier finds show now, and [unreleased-work](unreleased-work.md) what the history holds beside the releases.
 [disagreeing-pages](disagreeing-pages.md) says how the contradictions in the manual of 0.5.0 were settled.
 [leads](leads.md) has the suspicions about 0.3.0 that have no such file, and what became of each.
 
@@ -129,6 +129,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [backlog](backlog.md) | A duty leaves a replica that has fallen behind | The longest gap in saves fell from 1,383 to 186 ms |
 | [wake-ups](wake-ups.md) | No spinning, no pinning, and no lock for callers | Spinning doubled the p99, and the best design gained 6% |
 | [capacity](capacity.md) | A million channels stay in memory | 1,779 MiB after 50 million updates |
+| [earlier-figures](earlier-figures.md) | The manual keeps only the newest release's figures | Separate machines, the long run and the LDK fleet were last timed on earlier releases |
 | [baseline](baseline.md) | The first whole version is kept to measure against | The wait for a replica that is behind is 23 to 37 ms, against 429 to 513 |
 | [comparison](comparison.md) | Every doubt goes to PostgreSQL and etcd | Tuning cut etcd's failover from 1,239 to 223 ms |
 
@@ -145,6 +146,8 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [ldk-faults](ldk-faults.md) | Only the persister vouches for a monitor, a move is marked and locks the old store, and LDK's races are kept out of the store | A storm of kills, lies and openings found four more faults |
 | [cln-standby](cln-standby.md) | Core Lightning's journal is in the node's database, and a standby takes over before it opens that | 100 kills closed no channel |
 | [cln-releases](cln-releases.md) | A release runs if its daemons pass a replay | One point release changed an order that no table shows |
+| [cln-without-cluster](cln-without-cluster.md) | Beside a cluster that is behind, a node signs nothing and asks its peers to close | An old folder looks like the newest |
+| [cln-trial](cln-trial.md) | An operator's week with Core Lightning, repeated | It found four faults in the manual, and none in the product |
 | [close-scripts](close-scripts.md) | A listed node may fix a channel's closing script at its opening | Two ends with one address forced the close |
 | [gateway](gateway.md) | Other languages get the Rust writer behind gRPC | The hop adds 0.5 ms at the median. Batches carry 29,900 updates a second, against 22,800 |
 | [python-client](python-client.md) | An asyncio writer batches by itself, and the gateway groups its results | At 3,000 updates a second the p99 fell from 414 to 27 ms, over 4,000 channels |
@@ -167,7 +170,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [model](model.md) | A search of our own, with no messages in its states | About a million states a second on eight cores |
 | [simulator](simulator.md) | The oracle sees every share and flush, and not only what clients are told | An answer before the flush fails at seed 0 |
 | [sieges](sieges.md) | A hostile peer gets runs of its own, judged block by block | The first release fails 279 of 1,000 |
-| [mutants](mutants.md) | Each safety rule is weakened, to see that a check notices | Of 669, one survives and one is caught only half the time |
+| [mutants](mutants.md) | Each safety rule is weakened, to see that a check notices | Of 818, three survive |
 | [checker](checker.md) | A run is judged from its record alone | 50 million updates take 71 s of one core |
 | [audit](audit.md) | A second checker, which shares no code with the first | 179 random storms found two faults, and no broken safety promise |
 | [player](player.md) | Signing runs ahead of the clock, and checking behind it | At 30,000/s they would take 14 cores from the timed machine |

@@ -90,7 +90,7 @@ Two more runs had a 32-core machine to themselves, but four clusters on it at on
 
 The cluster with 81,000 files did not finish within the 140 s that each was given, so a restart in the middle of such a move is not timed.
 
-With one cluster alone on an 8-core machine, both stores stayed under the limit of 3 s. [Performance](../docs/performance.md#old-stores) has those runs, and their controls.
+With one cluster alone on an 8-core machine, both stores stayed under the limit of 3 s. [Performance](earlier-figures.md#old-stores) has those runs, and their controls.
 
 ## Penalties
 

@@ -72,7 +72,7 @@ all three pairs at 3,000 a second, so a second set was made. There no run waited
 
 ## Release 0.2.0
 
-be3dabd against the first release, c3ff13a, in runs of 60 s. [Performance](../docs/performance.md) has the machines and the method. The two builds took turns, with a new trace for each run.
+be3dabd against the first release, c3ff13a, in runs of 60 s. [Performance](earlier-figures.md) has the machines and the method. The two builds took turns, with a new trace for each run.
 Every update was saved and checked, and no promise was broken.
 
 **The first release's 35,000 a second came from runs of 6 s, and neither build holds even 30,000 for a minute.** The network was slower too: c3ff13a's median at 3,000 a second was 2.5 ms then, and 3.9 now.
@@ -134,7 +134,7 @@ At 3,000 a second the later code lost all three pairs on p99, by 4 to 13%.
 
 ## The first release, in runs of 6 s
 
-These were its published figures, from zones 2 ms apart. PostgreSQL's and etcd's from the same runs are still in [Performance](../docs/performance.md#against-postgresql-and-etcd).
+These were its published figures, from zones 2 ms apart. PostgreSQL's and etcd's from the same runs are still in [Performance](earlier-figures.md#against-postgresql-and-etcd).
 
 ![The median and 99th percentile of the wait against load, on one machine, cut off at one second](wait-against-load.svg)
 

@@ -19,7 +19,7 @@ behind, so it gave no waits. A replica's memory was 1,730, 1,840, 1,870 and 1,91
 
 ## The run
 
-`traces/soak.scenario` at 4bd93d2. The figures are in [performance.md](../docs/performance.md#a-million-channels).
+`traces/soak.scenario` at 4bd93d2. The figures are [with the earlier ones](earlier-figures.md#a-million-channels).
 
 | million updates | 0 | 5 | 11 | 18 | 24 | 31 | 37 | 44 | 50 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

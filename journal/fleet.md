@@ -1,6 +1,6 @@
 # The load of 40,000 channels, from real nodes
 
-The manual is [docs/ldk.md](../docs/ldk.md#a-fleet-of-routers), the example is in [the rig's README](../testing/ldk-rig/README.md#the-fleet), and today's figures are in [docs/performance.md](../docs/performance.md#a-fleet-of-ldk-routers).
+The manual is [docs/ldk.md](../docs/ldk.md#a-fleet-of-routers), the example is in [the rig's README](../testing/ldk-rig/README.md#the-fleet), and its figures are [with the earlier ones](earlier-figures.md#a-fleet-of-ldk-routers).
 
 ## The problem
 

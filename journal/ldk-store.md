@@ -1,6 +1,6 @@
 # An LDK node with no disk
 
-The manual is [docs/ldk.md](../docs/ldk.md), and today's figures are in [docs/performance.md](../docs/performance.md). Unless a table says otherwise, its numbers are
+The manual is [docs/ldk.md](../docs/ldk.md), and its figures are [with the earlier ones](earlier-figures.md#an-ldk-router). Unless a table says otherwise, its numbers are
 single runs of `ldk_failover --speed-only` on one idle 8-core machine that also held the five replicas and the eight peers.
 
 ## The problem

@@ -5,6 +5,68 @@
 Each table gives the first failing seed and its rule, and how many of the edited crate's tests fail. Seed numbers move with any change to the code,
 and each row is from that mutant's latest run.
 
+## As a set, for 0.7.0
+
+All 815 mutants of 1fb12df7 ran. Directed tests caught 795 and the simulator 18, and two survived. None went unplayed, and none showed a bug in the product.
+Of the 795, 22 had first survived at 76cfb72d, and have a new test or scene.
+
+Two fixes of `claims` came later, f6d45a87 and b112bd55. At 60a1adf4, which has both, their three mutants were caught, and the 229 that a test in `claims/tests/chain` had caught ran again.
+Two more survived there. So four of its 818 are [left](#left). The other 584 did not run again on that code.
+
+**Method.** It is that of [the run after 0.5.0](#as-a-set-after-050), and its tools were again not kept.
+
+1. All mutants were in one build, those of constants too. A probe before each edited statement showed which tests reach it. Most tests had 6 s for that. Replays and the tests of the command line, the simulator and the model's searches were left out.
+2. Four seconds of the likeliest tests caught 623 of the 799 at 76cfb72d. For most of the rest, reading the tests' names found a catcher sooner than the ranking did.
+3. A catch on the real clock had to fail twice, and pass with no mutant. A failing seed had to pass with no mutant.
+4. At 1fb12df7 each mutant met its catcher once more, and that test ran with no mutant. This exposed one false catch: a build had replaced the test's program for a moment. Another test catches that mutant.
+
+`update-needs-no-flush` counts as caught since its test, which takes 0.03 s, had not ended after 15 s.
+A survivor did not meet every test, or the runner's 20,000 seeds, so some had a catcher that was not tried. Each test below was seen to fail with its mutant and to pass without. The causes are mostly from reading.
+
+| mutant | why it survived | now caught by |
+| --- | --- | --- |
+| `rejoin-keeps-no-shares` | The real disks of its test no longer lose their tails, probably since they contest the images. | `the_shares_of_tails_that_rejoins_drop_keep_the_revoked_state_unsigned` |
+| `earlier-shares-are-forgotten` | The same. | `also_if_one_of_the_three_has_given_a_later_share` |
+| `merge-keeps-no-shares` | The same. | `a_tail_that_gives_way_to_a_copied_veto_leaves_its_share` |
+| `outranked-tail-is-not-listed` | No test had a lower tail that only its summary shows. | `what_an_outranked_tail_had_accepted_is_copied` |
+| `doubt-stays-behind` | No store in its test copied the tail. It takes a backup of a replica's present store. | `nor_with_the_copy_that_a_backup_beside_it_has_taken` |
+| `real-disk-does-not-trip` | Its test asks only that nobody serves. | `a_real_disk_that_meets_three_tripped_stores_trips_too` |
+| `lagging-disk-trips` | Beside three tripped stores, that disk trips anyway. | `one_that_missed_the_proven_update_does_not_trip_beside_a_single_image` |
+| `exposed-store-keeps-its-damage` | The fault shows only after the next reboot. | `so_is_one_that_then_reboots` |
+| `two-puts-in-flight` | No test had two puts of a value under way at a new epoch. | `a_new_epoch_does_not_rank_a_put_above_a_later_one` |
+| `values-listed-before-their-flush` | The bench flushes at once, and 225 seeds missed it. | `a_page_of_values_waits_for_the_flush` |
+| `two-votes-accept` | No test had exactly two votes. | `two_votes_accept_nobody` |
+| `drain-beside-a-failure` | It had no directed test. The random histories were not tried. | `no_drain_begins_beside_a_replica_that_is_down` |
+| `anothers-preimage-hides-a-failure` | Its test's HTLC is taken back on chain, which another rule covers. | `so_does_one_that_its_close_lacks` |
+| `anothers-forward-sets-a-deadline` | The neighbour in its test has no preimage. | `a_neighbour_that_has_the_preimage_too_and_pays_it_onward_sets_it_none` |
+| `listing-misses-steps-in-flight` | Its test's step goes out a second time, which tells the listing. | `nor_is_one_whose_step_goes_out_only_once` |
+| `stuck-header-stops-the-climb` | A blind penalty climbs anyway. | `a_header_that_stays_ahead_does_not_put_off_the_climb_past_a_pin` |
+| `full-clusters-keep-their-rank` | It cost its tests at most a block. | `nor_do_they_hold_up_an_htlc_that_is_worth_less_than_theirs` |
+| `stuck-split-is-forgotten` | The HTLC was still won, in its last block. | `it_does_not_wait_for_another_split_until_its_last_chance` |
+| `never-announce-again` | The tests end while a replacement can still be paid for. | `a_claim_with_no_budget_left_for_a_replacement_is_sent_again_as_it_is` |
+| `short-wallets-choose-greedily` | It stays over the 90% that the test asks for. | `a_wallet_that_pays_for_few_channels_chooses_the_best_of_them` |
+| `awaited-split-dawdles` | Its edit had come to miss the blind climb, and the test had a block to spare. | `a_split_that_a_claim_waits_for_doubles_its_bid`, with a further scene |
+| `report-a-forward-twice` | LDK drops the duplicate by itself while the incoming channel is open. | `its_block_reports_no_second_forward_once_the_incoming_channel_has_closed` |
+
+For the fee wallet, what worked was to play a grid of scenes with and without the mutant, and keep one in which they differ.
+
+The first scene above restores five images together with their witnesses, which nothing exposes. The three real disks then keep the revoked state unsigned, but all lose the update itself, so no commitment is signed at all.
+
+**Mended.** `freeze-keeps-no-shares`, `oldest-tokens`, `anothers-forward-sets-a-deadline` and `anothers-settling-sets-a-deadline` no longer compiled.
+`height-outlasts-an-outage` is deleted. The height that it kept now only refuses HTLCs that have expired, and `old-height-outruns-the-pongs` has its rule.
+
+### Left
+
+None is marked harmless, since that was not shown. So a full run of `run.py` may fail on these four.
+
+- `blocked-split-keeps-its-coin` survives, as it did after 0.5.0. It passed 122 tests that reach it and 300 sieges, and changed no result in 228 further scenes. Its clause may be needless.
+- `first-part-keeps-the-coins` was caught at 76cfb72d by a test of three blind sieges. At 1fb12df7 it passed that, and 617 further insured sieges.
+- `blind-claim-takes-crumbs` and `small-blind-claim-goes-by-the-estimate` were caught at 1fb12df7 by seeds of blind sieges with closes, and pass those at 60a1adf4. They also passed 78 such sieges each. The second loses an HTLC in `Siege::blind(44)`, which passes with no mutant. A test now plays that seed, which leaves three.
+
+A test of a few drawn sieges loses its hold on a rule whenever the bids change. These three need scenes of their own.
+
+Where blocks tell their rates, a split's doubling changed no result in 16 scenes or in the tests that were tried. The mutant now removes it in both cases, and only the blind one is tested.
+
 ## As a set, after 0.5.0
 
 All 602 mutants of a73596a8 ran. Directed tests caught 550 and the simulator 24. Of the other 28, five had gone stale or drifted, one is caught only in some runs, 21 now have a test, and one still survives.

@@ -4,14 +4,15 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 
 ## Next, worst first
 
-1. **A loss:** [blind claims can outspend their insurance](bugs/blind-claims-can-outspend-their-insurance.md), in 2 of 128 sieges in which no node answers `getblockstats` and the estimates are stale. It goes before more speed work. The first mend, `plan/unseen.rs`, has had no tester. Branch `held-blind` has its mutant, and a rule that leaves 1 loss in 1,086. It is held back because that loss, seed 32053, is new and not traced.
-2. **Worse than 0.6.0.** The replicas take 15% more CPU at 3,000 updates a second. The recommended wallet admits 17 large forwards on separate channels at once. The real disk of a single image stops a sound cluster until `attest --not-rolled-back`, and [can then bring back a denied step](bugs/unvetoed-step-comes-back.md). In a busy cell a failure costs a call up to 20 ms more. One writer now has one reader, and its 30,000 a second on separate machines has not been repeated.
-3. **Nearly every target of speed and scale is missed** ([one machine](time-table.md#every-target-at-9b197bac), [the pool](pool-on-machines.md)). Five hosts do not hold their share, so 15 were not run. Not begun: pacing a returning replica's load and look-ups, the duty's travel, and the waits at a million channels. Branch `held-hops` has an LDK hop of two commits in place of three, which awaits its tester, and two designs for the gateway that lost. `overload-starves-one-node` and `full-pool-makes-updates-wait` are still seen.
-4. **Core Lightning** [cannot start beside a cluster that is behind](bugs/cln-cannot-start-beside-a-cluster-that-is-behind.md). The trial's week was repeated by a reader of the code, without Prometheus, the books, a fee spike or a drain. The standby's fencing and the close script have no model.
-5. **Runs that are owed on today's code:** 20,000 each of storms, answers and insured sieges, and all the mutants. Commits of this release have since had about 21,000 storms, 1,200 answers and 2,900 sieges. Fresh storms find a new fault about every 8,000.
-6. **One planner** was not attempted, and `crates/claims/src` has grown. `forks.rs` stays, for images that a false word or an earlier release lets in.
-7. `claims` and `ledger` were timed up to 160,000 closes. `ledger` would take over 2 s for 40,000 that all have anchors.
-8. **The manual** has 38,000 words against 35,000, since `docs/performance.md` is uncut and mostly from earlier releases. So `scripts/check_docs.py` fails, and is not in CI. Its commands were not run again after the rewrite, and protocol rules were mostly checked against the old text. `scripts/update_cost.py` has never built the last release itself.
+1. **A loss:** [a blind claim can miss its last block beside ordered closes](bugs/blind-claim-misses-its-last-block.md). It needs all five nodes to lack `getblockstats`. Four rules in a row each ended most of such losses, and each next search found a rarer one, so expect more. A tester also saw 11 of 17 blind cheats unpunished after 25 blocks, and did not play them to their deadline or on the old code. Blindness with several nodes is untested. [The last rule](bugs/unguided-closes-leave-too-little.md) has had no tester, and by reading makes blind closes late above the insured rate.
+2. **Worse than 0.6.0.** The replicas take 11 to 13% more CPU at 3,000 updates a second. The recommended wallet admits 17 large forwards on separate channels at once. The real disk of a single image stops a sound cluster until `attest --not-rolled-back`, and [can then bring back a denied step](bugs/unvetoed-step-comes-back.md). In a busy cell a failure costs a call up to 20 ms more. One writer now has one reader, and its 30,000 a second on separate machines has not been repeated.
+3. **Nearly every target of speed and scale is missed** ([one machine](time-table.md#release-070), [the pool](pool-on-machines.md)). Five hosts do not hold their share, so 15 were not run. Not begun: pacing a returning replica's load and look-ups, and the duty's travel. `overload-starves-one-node` and `full-pool-makes-updates-wait` are still seen.
+4. **Slow commands,** with causes from reading. The first `backup save` takes 30 s for 40,000 channels, since it shares the pauses of the node's own refresh. `close` lists every channel first, which takes 6 s at a million. `ledger` takes 2.5 to 3.3 s for 40,000 closes with anchors, and asks for one block's spent outputs at a time.
+5. **Work that is lost,** because it was only on side branches: an LDK hop of two commits in place of three, which took 0.62 to 0.66 of the time, two designs for the gateway that gained nothing, and a first rule for blind claims. A single rule that counts every blind coin at the insured rate lost 7 of 180 sieges, and was not committed.
+6. **Core Lightning** 26.06 [can lose a stranded node's request to close](bugs/cln-26-06-loses-the-request-to-close.md). [The trial's week](cln-trial.md) was repeated by someone who had read the code. The standby's fencing and the close script have no model.
+7. **One planner** was not attempted, and `crates/claims/src` has grown. `forks.rs` stays, for images that a false word or an earlier release lets in, and has lost its model. So do dated lives.
+8. **The tree.** Old formats are still read on the live paths. The Python client's tests keep their own cluster, so that they run from its package alone. The manual's commands for `apt` and `systemctl` were not run as written, nor the full searches of the model.
+9. **Importing a node's existing channels** is not begun.
 
 ## Gaps known from reading, with no test
 
@@ -35,8 +36,11 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 - **Read by someone else, but with no tester:** the testers' own mends of a superseded replica's new life and of a late put's call for `attest`, and of a store that stopped copying. Vouchers in a cell that is short of cores have no test. `own_cores` has met neither separate hosts nor a real cgroup partition, and the spacing's last thresholds were not timed alone.
 - **Weaker, by second readers:** LDK's `waiting_closes::…last_step` and `borrowed_funding`, and the judge in `optimum.rs` by 1.5%. The simulator's restores no longer ask that a held close is kept. [Older ones](checks-of-0.6.0.md#checks-that-had-become-weaker) remain.
 - **No tester either:** the mends that testers made themselves, the split ahead of admission, the deferred commitment's mend, and the restaged `lost_forwards` scene. The crowd's rules had only three runs of one scene by someone else. Contests were modelled after the code, and revocation, the deferred commitment and the doubt from a close have no model.
-- **Looser:** four cases in the simulator's judges ([three](bugs/judge-miscounts-bad-disks.md), and the restores' operator may dismiss a contest), `one_coin_backs…`, `two_blocks_are_enough…`, and four tests whose wallets grew by a tenth.
-- Most new mutants were only checked for staleness. Those of the marks and five of the answers were played, and caught.
+- **Looser:** four cases in the simulator's judges ([three](bugs/judge-miscounts-bad-disks.md), and the restores' operator may dismiss a contest), `two_blocks_are_enough…`, and four tests whose wallets grew by a tenth.
+- [Three mutants](mutants.md#left) of the fees survive. Nobody else has read the 22 tests that the others brought.
+- [The check of the promises](checks-of-0.7.0.md) ran at 1fb12df7 on a crowded machine, and [the earlier finds](finds-on-0.7.0.md) at 76cfb72d, without 147 controls and five inputs. The claims have had four fixes since, which met only the tests and sieges, and in part the simulator.
+- The simulator takes a disk for bad as soon as a whole copy of it starts, which is looser than waiting until the witness has moved. A test of a stranded node's failed channel has only the old folder.
+- No test pauses a node with a forward's signatures in hand, or has `recover` win an HTLC whose preimage comes after images have tripped.
 - Many ported LDK scenes were not repeated ten times. Three scenes of images have no twin with a landed mark.
 - Marks have met only SeaweedFS. A pool's units have not run under systemd, and no real LDK store of 0.6.0 was upgraded.
 
@@ -65,7 +69,7 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 | `hosts` and `share` on a starved host; `reconnect` before P-256; 600 nodes on two cores | Overload, with stalls over 5 s in the last two. [The journal](crowd-queue.md) has them |
 | The reproduction of a backup that alerts nobody | It looks for `deploy` beside the old place of `faults`. A copy with the new path passes, and `test_monitoring.py` replaces it |
 | The testers of contests, admission and certificates | A merge of values, a false doubt, a false stop, two security holes and a revocation that did nothing. All are fixed |
-| Storm 2353, and 26 of 60 blind sieges | The storm's judge left no time for a bid, but its trace showed [a split](bugs/unconfirmed-split-starves-a-claim.md) and [climbs](bugs/blind-climbs-lose-insured-htlcs.md) that lost HTLCs. Both are fixed, but for item 1 |
+| Storm 2353, and 26 of 60 blind sieges | The storm's judge left no time for a bid, but its trace showed [a split](bugs/unconfirmed-split-starves-a-claim.md) and [climbs](bugs/blind-climbs-lose-insured-htlcs.md) that lost HTLCs. Both are fixed |
 | Storm 61001325, 1 of 8,000 | [A late put](bugs/late-put-calls-for-attest.md), which is fixed |
 | A zone that reboots before a successor has rejoined, 1 of 21 | [Mended](bugs/zone-reboot-after-a-repair-once-asked-for-replace.md) on the virtual clock. That it was this run's cause is inferred |
 | 10,000 closes on five hosts, the first of two plays | [The simulated chain was starved](pool-on-machines.md#closes-and-power-cuts), and mined five blocks in 0.7 s |
@@ -73,5 +77,14 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 | Two rounds on real disks, and the testers of the flush and of Core Lightning | A late copy that was refused, a store that stopped copying, two revoked commitments and a standby that ended its node. No release had them, and all are fixed |
 | 600 nodes on two cores, and 200 at twice the top rate | Gaps of 12 and 27 s, and of 2.6 s. [Seen](bugs/overload-starves-one-node.md) |
 | Two new tests of asking three replicas | They failed their first, guessed limits, and were loosened |
-| CI at 86f30281, in `ldk_routing` | The scene ordered a cooperative close straight after a payment, and LDK refuses one while a monitor update is in flight. That cause is from reading. The scene now waits until LDK takes the order, and nobody else has read that change |
-| `ldk_routing`, 4 of 7 copies that ran at once, at a load of 250 | All had passed the mended close. The scenes of an adopted close then failed with "B has not read the payment", and once in waiting for its commitment to be saved. **Not traced.** It is not an unsettled first payment, for which the scene already waits |
+| CI at 86f30281, in `ldk_routing` | The scene ordered a cooperative close straight after a payment, and LDK refuses one while a monitor update is in flight. That cause is from reading. The scene now waits until LDK takes the order |
+| `ldk_routing`, 4 of 7 copies that ran at once, at a load of 250 | All had passed the mended close. The scenes of an adopted close then failed with "B has not read the payment", and once in waiting for its commitment to be saved. The rig waited 300 ms for a first payment to settle. Without that pause the first error came in 6 of 6 runs, and in none once the rig waits for the HTLC to go |
+| 20,000 storms, 3 seeds, and 20,000 answers, 1, at 76cfb72d. None of 20,000 restores | The judge [mounted the wrong copy](bugs/judge-miscounts-bad-disks.md), and [wanted an ended preimage](bugs/judge-wants-an-ended-preimage.md) |
+| Insured sieges, 1 of 20,000 | [Small coins](bugs/small-coins-cap-a-padded-close.md). A tester then found [a gap in that fix](bugs/close-with-small-coins-misses-a-small-rise.md). None of 10,800 fresh ones lost after the first fix, and none of 3,800 after the second |
+| Blind sieges with ordered closes: 18 of 63, 9 of 180, and then 3 of 2,877 and 1 of 2,362 of all blind kinds | The first two are fixed, and so are [two of the three](bugs/unguided-closes-leave-too-little.md). The other two seeds are item 1 |
+| Sieges with small coins, 1 of 600 | With its 20 inputs the close would have cost more than the HTLC. The judge counts one |
+| The check of the promises, six runs | Starved replicas, the player's retries, and a checker that was outdated or too strict. [Each is listed](checks-of-0.7.0.md) |
+| The earlier finds and fault inputs, 24 and 19 more that passed only in a copy | Outdated set-ups, and two promises that the changelog now calls weaker. [Each is listed](finds-on-0.7.0.md). `twin_replica` failed five times on five busy cores, and passed in both its forms on ten idle ones |
+| The fuzzer of the log, three times | Faults of the target, which is mended |
+| The claims' tests in the `sim` profile | One overflows a stack of 2 MiB, and passes with a larger one and in the default profile |
+| A minute at 18,000 a second, and the first run of `update_cost.py` | A p99 of 55 ms. The script ran beside builds, and passed on the idle machine |

@@ -47,7 +47,7 @@ The first table rejected a final timeout, since an HTLC that was told as paid wo
 | **An output is paid only if its own close shows the preimage** | Chosen. Facts need no order, and a failure needs a look at one channel. |
 
 That is stored as `Claimed`, since a mempool forgets. The fact names no expiry, so where the channel has parts with several, it is `PartlyPaid`, which voids no failure. Both kinds were in the format already.
-A read still shows every preimage that the channel holds, and names the paid HTLCs apart.
+A read still shows every preimage that the channel holds, but for one that only a taken-back HTLC has, and names the paid HTLCs apart.
 
 **What it can lose.** Nothing: a failure is told only once we have the money, and the preimage goes on defending the incoming HTLC. A node that refunds its payer gives up a windfall that 0.6.0 kept.
 

@@ -124,7 +124,7 @@ The aim was 40,000 a second, and it is missed. At 30,000, on hosts where the yar
 | a busier replica still gets duties | | 894 | no |
 
 A replica spends 172 to 192 µs on an update, against 177 to 211 in 0.2.0 and 147 in the yardstick. At 15,000 a second the five together spend 940, as 0.2.0 does, against the yardstick's 763.
-So the gain is in who waits for whom, and hardly in CPU. Nor did it repeat on the finished release, an hour later: [Performance](../docs/performance.md#against-the-floor) has it level with 0.2.0 at 15,000 a second, with a zone down too.
+So the gain is in who waits for whom, and hardly in CPU. Nor did it repeat on the finished release, an hour later: [Performance](earlier-figures.md#against-the-floor) has it level with 0.2.0 at 15,000 a second, with a zone down too.
 
 Two things are full. The cores are, with curve work and the tunnels. So is the I/O thread, at 21 to 33 µs an update, which was 99% of a core on the slowest host. Its profile is flat:
 

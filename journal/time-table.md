@@ -1,6 +1,6 @@
 # Where the time goes
 
-This table comes before any choice of what to speed up, and is made again after each big change.
+[The last section](#release-070) has the release's runs. This table comes before any choice of what to speed up, and is made again after each big change.
 
 ## The method
 
@@ -104,7 +104,7 @@ Under steady load the p50 is 1.84. The third share takes 1.51 on average, and th
 
 ## Every target, at 9b197bac
 
-This is the first timing of all the changes together. [The manual](../docs/performance.md#this-release) has the method and each run's figures. A ratio is taken within a run, and a cell has the median of three runs with their range.
+This is the first timing of all the changes together. [Another page](earlier-figures.md#at-9b197bac-on-the-way-to-070) has the method and each run's figures. A ratio is taken within a run, and a cell has the median of three runs with their range.
 
 | | target | measured | verdict |
 | --- | --- | --- | --- |
@@ -131,3 +131,100 @@ This is the first timing of all the changes together. [The manual](../docs/perfo
 - **Shorter waits cost CPU.** The replicas take 15% (12–19) more than 0.6.0's at 3,000 a second, and 4% more at 15,000.
 - **The writer's one reader is not the limit here.** Its thread is 61 to 65% busy at 19,200 a second and above, and at most 79% in deep overload. 0.6.0, with two readers, stops at the same 21,000, when both keep 26 of the 32 cores busy. On separate machines it may well be the limit.
 - **The first version has the step from idle too,** at 1.80 (1.74–2.26) times its steady p99. We had thought that it had hardly any.
+
+## Release 0.7.0
+
+The machine was a 32-core EPYC that ran nothing else, with stores on its one disk. The commands were timed on the code of 76cfb72d, the peers and the last run at a million at 31143305, and all else at 1fb12df7. Between the last two, only blind claims and the Core Lightning connector changed. Traces had new seeds, and every answer was right.
+
+| | target | measured | verdict |
+| --- | --- | --- | --- |
+| p99 at 3,000/s, to the first version's | 1.0 | 1.26, 1.20, 1.08 | missed |
+| p50 at 3,000/s, to the yardstick's | 1.3 | 1.59, 1.72, 1.65 | missed |
+| p50 at a steady 15,000/s, to 0.6.0's | 0.6 | 0.66, in one run. With the step from idle, 0.59, 0.64, 0.54 | missed narrowly |
+| the same for the p99 | 0.6 | 0.54, 0.73, 0.60, and 0.57 in that run | met in three runs of four |
+| p99 in the first half second of 15,000/s, to the steady one | 1.2, for a whole second | 1.77, in one run | missed |
+| p99 to PostgreSQL's at 3,000/s | 0.5 | 0.72, 0.73, 0.83 | missed |
+| the same at 10,000/s | 0.5 | 0.86, 0.61, 0.71 | missed |
+| the highest rate that holds for a minute | 19,200 | 16,000 held twice, with no time for the third run. 18,000 failed in its one run | missed |
+| the gateway's CPU for a call, to 0.6.0's | 0.5 | 0.78, 0.76 | missed |
+| an LDK hop's p50, to 0.6.0's | 0.7 | 0.97, 0.94 | missed |
+| cores of their own, and flushes of 1 ms | 0.8 and 1.05 | not timed again | missed at 9b197bac and earlier |
+| `claims` for 40,000 closes | 2 s | 0.45 to 0.69 | **met** |
+| `ledger` for 40,000 closes with anchors | 2 s | 3.34, 2.53, 2.61 | missed |
+| both at a million channels | grow with their output | The same 40,000 closes took 0.65 and 2.64. More were not timed | met so far as tried |
+| five mass closes and five surges | none late, and no freeze over 2 s in a surge | none late, and at most 0.45 s | **met** |
+
+### By turns
+
+Each cell has the three runs. The replicas take 11 to 13% more CPU than 0.6.0's at 3,000 a second, and 3 to 4% more at 15,000.
+
+| | p50 | p99 | steady p99 | the replicas' CPU, µs |
+| --- | --- | --- | --- | --- |
+| **3,000/s:** the floor | 0.61, 0.66, 0.66 | 1.07, 1.26, 1.12 | | 324, 332, 326 |
+| the yardstick | 1.07, 1.08, 1.09 | 2.41, 2.34, 2.40 | | 1,255, 1,326, 1,323 |
+| 0.1.0, at b4c7938 | 1.32, 1.38, 1.36 | 2.95, 2.93, 2.98 | 2.50, 2.74, 2.80 | 1,844, 1,872, 1,910 |
+| 0.6.0 | 2.34, 2.83, 2.56 | 3.99, 5.07, 5.05 | 4.01, 5.06, 4.62 | 1,721, 1,836, 1,756 |
+| 0.7.0 | 1.70, 1.86, 1.80 | 3.72, 3.51, 3.21 | 3.65, 3.82, 3.28 | 1,941, 2,029, 1,992 |
+| **15,000/s:** the floor | 0.67, 0.70, 0.67 | 1.22, 1.24, 1.16 | | 90, 90, 93 |
+| the yardstick | 1.56, 1.52, 1.51 | 4.84, 3.89, 3.81 | | 992, 1,015, 1,001 |
+| 0.1.0 | 2.88, 3.03, 2.71 | 12.1, 15.7, 11.4 | 11.1, 11.8, 9.15 | 1,304, 1,320, 1,315 |
+| 0.6.0 | 7.27, 7.48, 7.22 | 27.1, 27.6, 28.7 | 17.0, 15.8, 15.8 | 1,175, 1,174, 1,193 |
+| 0.7.0 | 4.31, 4.77, 3.90 | 13.4, 18.8, 16.4 | 9.19, 11.5, 9.47 | 1,220, 1,226, 1,226 |
+
+`scripts/update_cost.py` built the last release itself for the first time, in a repository of two commits with 0.6.0's tree and this one. In the real history its rule also picks 07e58f69. It passed, with a p50 and p99 of 1.75 and 3.52 against 2.60 and 4.74 at 3,000 a second, and 5.23 and 11.6 against 7.92 and 20.4 at 15,000.
+The call that did that building failed. Its one turn ran while other trees were compiling, and this build's p50 was 22.6 against 2.5. We put that down to the compilers, and did not trace it.
+
+### The other runs
+
+[The plot's data](../docs/wait-against-load.csv) has the peers' steady runs, and `scripts/plot_waits.py` draws it. Eight seconds flatter a rate: 18,000 a second had a p99 of 14 to 20 there, and 55 over a minute on another such machine.
+
+| | each run |
+| --- | --- |
+| a minute at 16,000/s: p50, p99, longest | 6.9, 17.4, 61; 6.2, 17.7, 71 |
+| a minute at 18,000/s | 12.6, 55, 494 |
+| longest wait with a server paused; killed | 14, 8.0, 7.9; 8.1, 7.8, 7.4. etcd had 156, 171, 178; 162, 158, 218 |
+| `zone-faults`: p99; longest; catching up, s | 5.0, 5.2, 5.1; 20, 16, 17; 1.6, 1.5, 1.6 |
+| the mass close: p99; longest | 7.4, 8.1, 8.3, 8.5, 8.1; 54, 124, 62, 75, 73 |
+| its slowest freeze, ms; catching up, s | 634, 915, 858, 817, 775; 2.0, 4.1, 2.8, 2.6, 1.5 |
+| `crowd-surge`: slowest freeze, ms; the updates' longest wait, s | 439, 427, 445, 406, 417; 15.6, 13.9, 15.0, 13.9, 14.2 |
+| the gateway's p50 and p99, then the plain writer's | 2.32, 5.05, 1.86, 3.52; 2.40, 5.42, 1.79, 3.45. 0.6.0 had 3.33, 6.88, 2.82, 5.02; 3.36, 7.32, 2.63, 4.65 |
+| its process's CPU over 30,000 updates and 3,000 openings, µs a call | 420, 408. 0.6.0 had 537, 537 |
+| an LDK hop's p50 and p99 | 21.7, 46.9; 20.3, 44.8. 0.6.0 had 22.3, 47.6; 21.6, 48.9 |
+
+The earlier mass closes' scenario was not kept, so this one was written again from its description. Its seeds were 9048, 27000, 31419, 9793 and 31072. The two killed replicas stay down.
+
+```json
+{"scenario": "A pause of 30 s, two kills, 10,000 closes, 60 cheats and rising fees", "seed": 9048, "ci": {"channels": 40000, "rate": 3000, "seconds": 70, "huge": 3}, "full": {"channels": 40000, "rate": 3000, "seconds": 70, "huge": 3}}
+{"t": 1000, "op": "pause", "replica": 3}
+{"t": 31000, "op": "resume", "replica": 3}
+{"t": 33000, "op": "kill", "replica": 0}
+{"t": 33000, "op": "kill", "replica": 1}
+{"t": 34000, "op": "feerate", "sat_vb": 50, "floor": 10}
+{"t": 34000, "op": "close", "ch": 300, "count": 9997}
+{"t": 34000, "op": "close", "ch": 40000, "count": 3}
+{"t": 36000, "op": "cheat", "ch": 0, "count": 30, "back": 1}
+{"t": 36000, "op": "cheat", "ch": 30, "count": 30, "back": 1, "second_stage": true}
+{"t": 39000, "op": "mine", "repeat": 7, "every": 5000}
+{"t": 45000, "op": "feerate", "sat_vb": 65, "floor": 15}
+{"t": 55000, "op": "feerate", "sat_vb": 80, "floor": 20}
+```
+
+### Commands
+
+| seconds | 1,000 channels | 40,000 | 1,000,000 |
+| --- | --- | --- | --- |
+| opening | 0.26, 0.35, 0.30 | 3.21, 3.42, 3.31 | 85, 91, 86, 81 |
+| `channel list` | 0.07, 0.10, 0.08 | 0.36, 0.46, 0.35 | 7.6, 7.5, 7.1, 6.4 |
+| `channel show` by outpoint | 0.07, 0.09, 0.10 | 0.25, 0.37, 0.26 | 6.6, 6.7, 6.2, 5.5 |
+| the first `backup save` | 0.86, 0.92, 0.91 | 30.3, 31.1, 30.3 | Our time limits ended the first three runs in it, and the fourth left it out |
+| a killed replica is ready | 0.73, 0.75, 0.72 | 1.27, 1.12, 1.17 | 4.04 |
+| `close` of two | 0.07, 0.08, 0.08 | 0.36, 0.35, 0.33 | 6.34 |
+| `close` of the rest, up to 40,000 | 0.15, 0.17, 0.15 | 2.20, 2.49, 2.17 | 8.46 |
+| `claims` amid them; after them | 0.07, 0.10, 0.07; 0.07, 0.10, 0.08 | 0.68, 0.46, 0.45; 0.69, 0.64, 0.64 | 0.46; 0.65 |
+| `ledger` | 0.14, 0.17, 0.21 | 3.34, 2.53, 2.61 | 2.64 |
+
+None of these was mended, and their causes are from reading:
+
+- **`backup save` is the worst,** and would take about 13 minutes at a million. It shares the pacing of the node's own refresh, which sleeps 20 ms after each 32 channels. That is 25 of its 30 s. 53f42b5b took 18 s at a million.
+- **`close` lists every channel first,** even for two ids, so an urgent close waits 6 s at a million.
+- `ledger` was not profiled.

@@ -26,7 +26,8 @@ STATES = ("open", "seen", "fixed", "limit")
 HEADING = "## Known issues\n"
 INTRODUCTION = """# Known issues
 
-Open bugs, worst first. Each has a test that is [expected to fail](testing.md#open-bugs), and its link gives the cause and what was tried.
+Open bugs, worst first. Each link gives the cause and what was tried.
+Unless its heading says otherwise, each has a test that is [expected to fail](testing.md#open-bugs).
 """
 SEEN = "Seen in large or starved runs, with no test yet"
 LIMITS = "Limits that can lose money or break a promise"

@@ -28,4 +28,4 @@ A wallet with under four times their insurance bids no more than 3% over that ra
 
 **The price.** In a calm market such a claim may pay the insured rate needlessly. Above that rate a short wallet's climb takes a block longer, which loses an HTLC that has none to spare.
 
-**What remains.** [Two of 128 fresh sieges still lose](blind-claims-can-outspend-their-insurance.md). With no estimates, none of 40 did.
+**What remained.** Two of 128 fresh sieges still lost, until [a ceiling](blind-claims-can-outspend-their-insurance.md) replaced the short wallet's stop. With no estimates, none of 40 did.

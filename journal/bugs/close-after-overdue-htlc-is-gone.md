@@ -16,4 +16,6 @@ Dropping it after any update would be simpler, but a peer could then keep a chan
 
 **Why nothing can work.** A replica that finds one seal cannot know that two absent replicas do not hold it too. If they do, the close may have been certified and published, so the freeze has to be finished.
 
-**Bound.** A channel is sealed for an HTLC only if a trusted majority still listed that HTLC, overdue, in the round before the seal.
+**Bound.** A channel is sealed for an HTLC only if the merged look of a trusted majority still listed that HTLC in the round before the seal.
+
+**Checked** by a second reader: a seal that each replica refuses once the HTLC is gone only moves the race to that replica's own moment, and a second look does the same. Taking a seal back needs all five, which an outage denies. The test holds the bound both ways, with the HTLC kept and removed.

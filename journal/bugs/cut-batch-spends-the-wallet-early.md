@@ -25,4 +25,6 @@ A fall gains at most 7. A rise by the same factor loses more at every factor tri
 **Why nothing can work.** The blocks before the move are the same in each column, so a rule spends the same in each by then. A third reader tried a hedge, which sends some at once and keeps the rest of the wallet for a fall.
 To win all 50 at 35 sat/vB it may claim at most 26 at 50, and a steep rise then leaves it about those 26 where the cut has 43. Every HTLC that a hedge gains in one column it risks in the other.
 
-**Bound.** The wallet wins at least 90% of what it can pay for when the claim is first due, whatever fees do next. It takes a wallet that is short at the going rate, after its alarms.
+**Bound.** The wallet wins at least 90% of what it can pay for when the claim is first due, whatever fees do once that claim has confirmed. It takes a wallet that is short at the going rate, after its alarms.
+
+**Checked** by a second reader: a low bid for all 50 that is cut later is the delay again, and a claim's output is locked, so it cannot pay for the next. The argument stands. The bound said "whatever fees do next", but the test moves them only after some blocks, and a lasting rise before the claim confirms leaves what the wallet pays for at the new rate.

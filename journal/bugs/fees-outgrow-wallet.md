@@ -18,5 +18,7 @@
 - **Admitting only what is safe at any rate.** An HTLC is worth claiming until its fee is 90% of it, so the wallet would have to hold 90% of all that is pending: 87,000,000 sat for 966 forwards of 100,000 sat.
   That is the only rule that loses nothing. Any wallet that admits more loses at some rate, so this is the operator's choice of size, which `status` guides.
 
-**Bound.** Nothing that was admitted and is worth its fee is lost to a rise up to the insured rate. `status` names the rate that the wallet covers now.
+**Bound.** Nothing that was admitted and is worth its fee is lost to a rise up to the insured rate, short of [a pin](hidden-pin-over-budget.md), [padding](padding-after-the-forward.md) and [blind claims](blind-claims-can-outspend-their-insurance.md). `status` names the rate that the wallet covers now.
 Above it, [the ledger](../fee-wallet-ledger.md) gives up the least valuable, and claims at least 90% as many as the wallet can pay for.
+
+**Checked** by a second reader: a fee from the HTLC's own value breaks the peer's signature, our anchor holds only 330 sat, and a second-stage output is locked. So above the insured rate only more coins help. The tests hold the bound at 200 and 450 sat/vB, with no pin and with nodes that report their blocks' fees.

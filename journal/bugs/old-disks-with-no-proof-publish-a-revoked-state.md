@@ -12,3 +12,5 @@
 **Fix.** A [durable witness](../durable-witness.md) exposes each restored store, and a [mark](../marks.md) outside the five machines each whole image. We had thought that this took a counter in hardware, but any memory outside the restore will do.
 
 **The limit** is [the window](../../docs/promises.md#the-window). Take an image after the last mark that ever lands, release a secret, and cut the power. The image and the bucket hold the same bytes as after a cut at the image's own moment, when the close is owed. Only an outside write before each release could tell them apart, which would put the bucket's delay and its outages on every update.
+
+**Checked** by a second reader: a shorter period narrows the window and never closes it, the node may have restarted, and a peer that gains by silence gives no proof. Never closing without a proof loses the HTLC after every plain blackout beside a silent peer. The tests show that an image from a second before a later mark is refused, and `an_image_from_after_the_last_mark_passes` and `a_bucket_that_is_away_stops_nothing_and_images_from_after_the_lapse_fail` name the window's other edges.

@@ -12,3 +12,5 @@
 **Fix.** It applies from five, since a quarter of fewer is no room for a forward.
 
 **Cost.** The writer indexes the received HTLCs of those commitments. The cluster knows no payer, so one that comes through many channels counts as many.
+
+**The room leaves out free slots,** which admission counts for the next forward. With 3,000,000 sat, 16 held forwards of 12,000 sat had another channel's 500,000 declined and its 50,000 admitted. With 6,000,000 both passed. The large one and its slots take most of what the smaller wallet has to give, so keeping room for it would admit next to nothing else.

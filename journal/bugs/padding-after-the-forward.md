@@ -32,6 +32,8 @@ It does not stop a peer that means it. With a balance of 500,000 sat a forward o
 The same lost 200,000 sat beside a balance of 200,000, and a rise from 50 to 60 sat/vB lost an admitted 275,000.
 So it costs every channel that a peer has just opened three forwards in ten, even at 2 sat/vB, and costs the attacker one payment. It also indexes every received HTLC on each update's path.
 
-**Why it stays.** Any node that has paid onward loses either the HTLC or a larger fee, so the only defence is to decline beforehand. Ignoring the balance would stop that attack, and put the first column's shares on every channel: at the insured 200 sat/vB and 15 slots, every forward under 384,000 sat. No forward is declined for that.
+**Why it stays.** Any node that has paid onward loses either the HTLC or a larger fee, so short of closing on the padding, the only defence is to decline beforehand. Ignoring the balance would stop that attack, and put the first column's shares on every channel: at the insured 200 sat/vB and 15 slots, every forward under 384,000 sat. No forward is declined for that.
 
 **Bound.** With 50 slots each way, an HTLC of 5,500 sat for each sat/vB is won whatever the peer adds, if the wallet can pay for that close. Fewer slots lower it in proportion.
+
+**Checked** by a second reader: once the padded commitment is signed, nothing wins the HTLC for less than it holds, and the test holds the bound at 50 and 200 sat/vB with every slot full. Before that, two rules would work: declining the forward, and refusing the padding and closing. Both must assume the insured rate, so the first refuses most ordinary forwards and the second closes on honest bursts, and this limit is a choice against those costs.

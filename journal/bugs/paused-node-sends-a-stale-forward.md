@@ -14,3 +14,5 @@ The payer's refund comes a whole delta later, at 36 blocks or more. So the loss 
 An unguarded or adopted onward channel has no such close, and is as safe as on a stock node.
 
 Both connectors check once more as the message leaves the node, which leaves only a pause within that moment. A node on the gateway has the writer's check alone.
+
+**Checked** by a second reader: a check in the socket's own thread, or a watchdog, can be paused with the node, and a peer can hold bytes that it has already read. The code closes for an offer in any saved state or tail, two blocks after its expiry, as the bound needs. No test pauses a node with the signatures in hand.

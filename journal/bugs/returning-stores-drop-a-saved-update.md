@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: revoked state
 - Found by: independent testers of the fixes
-- Test: `test_the_real_disks_return_with_no_reboot_and_keep_what_the_images_saved` in `testing/faults/tests/test_behind_salvage.py`
+- Test: `test_the_real_disks_return_with_no_reboot_and_do_not_hide_what_the_images_saved` in `testing/faults/tests/test_behind_salvage.py`
 
 **How it showed.** Three stand-ins had saved an update alone, and the operator swapped all three at once. In 2 of 10 runs the cluster served without that update, and a close published the revoked commitment. [A fix for old copies](old-store-reopens-setback-in-blackout.md), since undone, made that certain in a second setback.
 

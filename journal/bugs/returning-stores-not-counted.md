@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: an independent tester of the core protocol
-- Test: `test_the_real_disks_return_with_no_reboot_and_keep_what_the_images_saved` in `testing/faults/tests/test_behind_salvage.py`
+- Test: `test_the_real_disks_return_with_no_reboot_and_do_not_hide_what_the_images_saved` in `testing/faults/tests/test_behind_salvage.py`
 
 **How it showed.** All five newer stores were put back with plain restarts. All were trusted, and `status` said BEHIND for good.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: money
 - Found by: the developers
-- Test: `a_short_wallet_keeps_95_percent_of_the_optimum_under_flat_fees` in `crates/claims/tests/chain/optimum.rs`
+- Test: `a_short_wallet_keeps_90_percent_of_the_optimum_in_each_scene_and_95_on_average` in `crates/claims/tests/chain/optimum.rs`
 
 **How it showed.** Of 39 drawn scenes under flat fees, four keep under the promised 90% of the exact optimum, and the worst 81%. The mean is 96%.
 

@@ -28,4 +28,6 @@ In 2,000 sieges, 8 then lost an HTLC with no chance, against 13 before, and 19 m
 
 **Why nothing can work.** A third reader tried the two signs that are left. Headers would tell, and the cluster uses them, but this node has none ahead of its blocks. The date cannot: the block is the last but one of the catch-up, so it is only minutes old, which is less than honest dates differ by.
 
-**Bound.** It takes a node that shows no header ahead, and a catch-up that leaves no block to spare, which is 52 blocks at a `cltv_expiry_delta` of 72. The fee is then under 86% of the HTLC, and otherwise under 25,000 sat in the test.
+**Bound.** It takes a node that shows no header ahead, and a catch-up that leaves no block to spare, which is 16 blocks at the default `cltv_expiry_delta` of 36, and 52 at 72. The fee is then under 86% of the HTLC, and otherwise under 25,000 sat in the test.
+
+**Checked** by a second reader: a replica whose node is level would tell, but here all catch up together, and a height that a peer announces can be forged by the one who pins. A bid under 85% in the last block only lowers the pin's price. The test asserts both fees of the bound, at deltas of 36 and 72.

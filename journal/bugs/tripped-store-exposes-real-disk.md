@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: stops
 - Found by: a developer, before any release had it
-- Test: `test_the_real_disks_return_with_no_reboot_and_keep_what_the_images_saved` in `testing/faults/tests/test_behind_salvage.py`
+- Test: `test_the_real_disks_return_with_no_reboot_and_do_not_hide_what_the_images_saved` in `testing/faults/tests/test_behind_salvage.py`
 
 **How it showed.** Five images saved 20 updates and tripped. The real disks were mounted with no reboot, as `status` advised, and at least three counted as lost.
 

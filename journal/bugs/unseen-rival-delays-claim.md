@@ -46,3 +46,5 @@ Sending straight to miners would show the refusal, but Bitcoin nodes have no suc
 
 **For an HTLC of an unrevoked commitment,** our claim cannot pay more than the HTLC holds. The peer can: its pin is paid for only if it is mined, so it can offer more than any bid that still leaves us a gain. An eviction at the miners is paid for, but can always come after our last announcement.
 So the peer wins an HTLC only with a pin that offers over 42% of it, or 85% if it has a claim of its own, and that stays hidden and unmined for the whole `cltv_expiry_delta`. Or it pays more than our rising fee for an eviction before each of those blocks. The sieges' rule "nothing is lost within the budget" holds that bound.
+
+**Checked** by a second reader: more nodes only make hiding harder, a child cannot help a parent that the miner has refused, and a smaller batch still conflicts with the pin. A higher bid would pass pins between 0.5% and a third of the HTLC, so that threshold is a choice, which costs time and no money. The test holds it with 25,000 sat against 5,000,000; the 42% rests on the sieges' rule and was not derived again.

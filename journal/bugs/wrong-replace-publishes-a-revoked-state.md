@@ -12,3 +12,5 @@
 **Fix.** A [durable witness](../durable-witness.md) exposes a backup. An image does not pass its [mark](../marks.md), and `replace` vouches for nothing, so only two stores are vouched for, and the cluster waits for the disks.
 
 **The limit** is that of [any image](old-disks-with-no-proof-publish-a-revoked-state.md) from [the window](../../docs/promises.md#the-window).
+
+**Checked** by a second reader: the three stores that are left hold the same bytes and marks as three sound ones beside two dead disks, so any rule that refuses here also strands those. The lost stores' marks could tell of a later vote only if one had landed after it, which the window does not promise. One test shows the wait outside the window, and the other the revoked close inside it.

@@ -14,8 +14,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
 
 import quorumwatch
+from quorumwatch import pb
 
 from faults.rig.bucket import Bucket, Server
 from faults.rig.channel import Channel
@@ -23,7 +25,7 @@ from faults.rig.cluster import ALL, NODE, Cluster
 from faults.rig.mounts import Disk, sh
 from faults.rig.restores import as_it_is_now, require_nothing_revoked
 from faults.rig.verdict import require
-from faults.rig.waiting import resent, until, within
+from faults.rig.waiting import resent, until
 
 BUSY_CHANNELS = 4
 
@@ -136,6 +138,28 @@ class Drill:
             not any(channel.funding in spent for channel in self.load.channels), "a busy channel was closed"
         )
 
+    def require_no_step(self, channel: Channel) -> None:
+        """A gateway that is dead, or has yet to reach the images, saves nothing either. So it must refuse."""
+        cluster, step = self.cluster, channel.joint_step(3_000_000).step
+
+        def is_reached(address: str) -> bool:
+            with build_opener(ProxyHandler({})).open(f"http://{address}/metrics", timeout=10) as page:
+                return b"\nquorumwatch_node_connected 1" in page.read()
+
+        until(lambda: all(map(is_reached, cluster.metrics)), "the gateway to reach all five")
+        with quorumwatch.connect(cluster.gateway_address, cluster.bundle(NODE)) as connection:
+            writer = quorumwatch.Writer(connection)
+
+            def is_refused() -> bool:
+                try:
+                    writer.update(channel.id, step, follows=channel.seq)
+                except quorumwatch.Refused as refusal:
+                    return refusal.cause in (pb.CAUSE_NO_MAJORITY, pb.CAUSE_CLUSTER_BEHIND)
+                require(False, "images saved a step")
+                return False
+
+            until(is_refused, "the gateway to refuse a step")
+
     def blackout(self) -> str:
         how = self.black_out()
         self.boot(*self.shuffled())
@@ -163,12 +187,7 @@ class Drill:
             return all(marks) and bool(status["exposed"] or status["awaiting_attest"])
 
         until(is_judged, "the verdict on the images")
-        with quorumwatch.connect(cluster.gateway_address, cluster.bundle(NODE)) as connection:
-            step, writer = as_imaged.joint_step(3_000_000).step, quorumwatch.Writer(connection, timeout=0.5)
-            require(
-                not within(0, lambda: writer.update(bait.id, step, follows=as_imaged.seq)),
-                "images saved a step",
-            )
+        self.require_no_step(as_imaged)
         require(
             cluster.command("close", f"{bait.id:016x}", "--timeout", "1").returncode,
             "images closed a channel",

@@ -14,8 +14,8 @@ use client::{ClientConfig, Operator};
 use crate::{
     folder,
     release::{self, profile::Profile},
-    rules::settings,
-    signer::{notes::NoteFile, rpc::Rpc, standby::Standby},
+    rules::{entry::Order, settings},
+    signer::{notes::NoteFile, rpc::Rpc, standby::Standby, stranded},
     stock::{self, Daemon},
 };
 
@@ -40,7 +40,14 @@ enum Command {
     /// Lets this node's next start replace the cluster's last writer, as after a move to another host
     Takeover(Node),
     /// Has this stopped node's next start close every guarded channel, if its database is old
-    Recover(Node),
+    Recover {
+        #[command(flatten)]
+        node: Node,
+        /// For a cluster that is behind. The node then serves only as a wallet, and asks the peers to close every
+        /// channel, also the unguarded ones
+        #[arg(long)]
+        without_cluster: bool,
+    },
     /// Lets this running node start without the connector again, once every guarded channel is closed and buried
     Leave {
         #[command(flatten)]
@@ -98,7 +105,7 @@ pub fn run() -> Result<()> {
         Command::Leave { node, rpc_file } => leave(node.folder()?.with_file_name("").join(rpc_file)),
         Command::Check(release) => check(release),
         Command::Takeover(node) => take_over(&node.folder()?),
-        Command::Recover(node) => recover(&node.folder()?),
+        Command::Recover { node, without_cluster } => recover(&node.folder()?, without_cluster),
     }
 }
 
@@ -160,8 +167,12 @@ fn find_stock(lightningd: Option<PathBuf>) -> Result<PathBuf> {
     stock::folder_of(&program).with_context(|| format!("cannot find the daemons that belong to {program:?}"))
 }
 
+fn load_bundle(folder: &Path) -> Result<ClientConfig> {
+    ClientConfig::load(&folder.join(folder::BUNDLE)).context("run `setup` first")
+}
+
 fn take_over(folder: &Path) -> Result<()> {
-    let config = ClientConfig::load(&folder.join(folder::BUNDLE)).context("run `setup` first")?;
+    let config = load_bundle(folder)?;
     let ask = async { Operator::connect(&config).await?.last_writer().await };
     let epoch = tokio::runtime::Runtime::new()?
         .block_on(ask)
@@ -174,11 +185,25 @@ fn take_over(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-fn recover(folder: &Path) -> Result<()> {
-    let notes = NoteFile::open(folder)?;
-    take_over(folder)?;
-    notes.edit(|notes| notes.is_recovery_ordered = true)?;
-    println!("If that start finds the database old, it closes every guarded channel by force.");
+fn recover(folder: &Path, without_cluster: bool) -> Result<()> {
+    let (notes, config) = (NoteFile::open(folder)?, load_bundle(folder)?);
+    let ask = async { anyhow::Ok(stranded::is_behind(&Operator::connect(&config).await?).await) };
+    let is_behind = tokio::runtime::Runtime::new()?.block_on(ask)?;
+    if without_cluster {
+        ensure!(
+            is_behind,
+            "no majority says that the cluster is behind: start its replicas, or leave the option out"
+        );
+        notes.edit(|notes| notes.order = Order::RecoverWithoutCluster)?;
+        println!(
+            "From its next start the node signs no commitment, and asks the peers to close every channel."
+        );
+    } else {
+        ensure!(!is_behind, stranded::ADVICE);
+        take_over(folder)?;
+        notes.edit(|notes| notes.order = Order::Recover)?;
+        println!("If that start finds the database old, it closes every guarded channel by force.");
+    }
     Ok(())
 }
 

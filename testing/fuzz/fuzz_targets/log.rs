@@ -4,11 +4,21 @@
 #![no_main]
 
 use borsh::BorshDeserialize;
-use quorum::{Change, Condition, Image, Meta};
+use quorum::{Change, Condition, Image, MAX_VALUES, Meta};
 use store::{Chore, sim::Machine};
 
 /// Segment, offset, and what to put there: literal bytes, or with none a piece from elsewhere in the log.
 type Edit = (u8, u16, Option<[u8; 8]>, (u8, u16));
+
+/// A replica refuses such ids, which the keys of the records table rely on, and never votes so often.
+fn is_out_of_range(change: &Change) -> bool {
+    match change {
+        Change::PutValue(value) | Change::CopyValue(value) => value.id.id.0 >= MAX_VALUES,
+        Change::DamagedValue(put) | Change::ForgetValue(put) => put.id.id.0 >= MAX_VALUES,
+        Change::Meta(meta) => meta.last_vote.count > u64::MAX / 2,
+        _ => false,
+    }
+}
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let mut data = data;
@@ -18,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let (mut image, mut past) = (Image::default(), vec![Image::default()]);
     let trust = (0, Change::Meta(Meta { trusted: true, ..Meta::default() }));
     let changes = std::iter::from_fn(|| <(u8, Change)>::deserialize(&mut data).ok());
-    for (chore, change) in [trust].into_iter().chain(changes) {
+    for (chore, change) in [trust].into_iter().chain(changes.filter(|(_, it)| !is_out_of_range(it))) {
         // A replica never logs a change that breaks an invariant.
         let mut next = image.clone();
         let Ok(write) = next.replay(change) else { continue };
@@ -46,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         // A damaged store keeps what it could read, and is marked as lost.
         assert_eq!(opened.condition, Condition::Blank);
         for image in past.iter_mut().filter(|image| **image != Image::default() || opened.image.meta.blank) {
-            image.meta = Meta { trusted: false, blank: true, ..image.meta };
+            image.meta = image.meta.lost();
         }
     }
     assert!(past.contains(&opened.image));

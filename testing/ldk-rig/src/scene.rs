@@ -166,7 +166,12 @@ impl Guarded {
 
     pub fn pay_c(&mut self, bc: &Hop, sat: u64) -> Result<()> {
         let payment = self.pay_from_b(bc, sat)?;
-        self.run_until("B's payment", |world| world.books.sent.contains(&payment.hash))?;
+        // `PaymentSent` comes two commitments before the HTLC is gone, and C holds its next one back until then.
+        self.run_until("B's payment", |world| {
+            let ours = world.b().channel(bc.id).into_iter().flat_map(|end| end.pending_outbound_htlcs);
+            world.books.sent.contains(&payment.hash)
+                && ours.map(|htlc| htlc.payment_hash).all(|hash| hash != payment.hash)
+        })?;
         self.save_b()
     }
 

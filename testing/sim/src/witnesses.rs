@@ -86,8 +86,11 @@ impl World {
     }
 
     pub fn judge_start(&mut self, index: u8, condition: Condition, held: LastVote) {
-        let Some(lack) = self.host(index).backups.mounted.take() else { return };
         let is_whole = matches!(condition, Condition::Witnessed | Condition::Exact | Condition::Unproven);
+        if is_whole {
+            self.outrun_shelved_copies(index);
+        }
+        let Some(lack) = self.host(index).backups.mounted.take() else { return };
         let is_completed = matches!(lack, Lack::OneFrame(vote) if vote == held);
         self.record.path(is_whole, "a witness completes a backup");
         require!(self.record, !is_whole || is_completed, "a restored store is exposed", "replica {index}");

@@ -210,11 +210,12 @@ impl Planner<'_> {
                 return None;
             }
             entry.fee_from_coins(bid)?;
+            let with_margin = scaled(bid.to_beat, INSURED).min(bid.ceiling.rate());
             let runner = Runner {
                 weight: claim.weight_with(0),
                 parent_fee: claim.parent.fee,
                 to_beat: bid.to_beat,
-                top_rate: if spare == 0 { bid.rate.max(scaled(bid.to_beat, INSURED)) } else { bid.rate },
+                top_rate: if spare == 0 { bid.rate.max(with_margin) } else { bid.rate },
                 limit: bid.limit,
                 held: entry.coins.clone(),
                 paid: if entry.coins.is_empty() { Amount::ZERO } else { entry.paid.unwrap_or(entry.offered) },

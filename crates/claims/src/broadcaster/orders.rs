@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, Weight};
+use bitcoin::{Amount, FeeRate, Weight};
 use quorum::Time;
 use signer::onchain::{FeeCoin, Payment};
 
@@ -128,6 +128,13 @@ impl Engine {
         };
         let fair_price =
             if claim.deadline <= height + 2 { Amount::MAX_MONEY } else { draft.bid.fee(claim, 1) * 2 };
+        // The plan counts coins and splits at the estimate, which a blind claim for HTLCs may have left far behind.
+        let insured = FeeRate::from_sat_per_kwu(self.forecast.exposure.rates().insured.sat_per_kwu);
+        let is_blind = market.is_unseen() && !claim.is_penalty && !claim.stake.contested.is_empty();
+        let blind_rate = is_blind.then(|| draft.bid.rate.min(insured));
+        let pay_their_way =
+            |coins: &[FeeCoin]| blind_rate.is_none_or(|rate| worth_of(coins, rate) > Amount::ZERO);
+        let cannot_await_split = is_blind && need < Need::CanWait && draft.bid.going_rate > rate;
         let mut dealt = Vec::from_iter(entry.dealt.iter().flatten().rev().copied());
         let may_grow = coins.is_empty() || !entry.cannot_grow;
         let (mut new_coins, mut replaced) = (Vec::new(), Vec::new());
@@ -145,11 +152,17 @@ impl Engine {
             let opening_fee = fee_at(draft.bid.opening_rate, draft.priced.weight_with(coins.len()));
             let is_climb = !coins.is_empty() && means(claim, &coins) + draft.priced.parent.fee >= opening_fee;
             let room = less(grant.holding.most, worth_of(&coins, rate)).min(grant.holding.more);
-            let fitting = plan.free_coins.iter().rposition(|coin| worth(coin.value, rate) <= room);
+            let fitting = plan
+                .free_coins
+                .iter()
+                .rposition(|coin| worth(coin.value, rate) <= room && pay_their_way(&[*coin]));
             let gives_way = |other: &Entry| {
                 // The coin that it was provided with may be free only in this replica's view.
                 let is_as_good = other.grant.reserved == Amount::ZERO && worth_of(&other.coins, rate) <= room;
-                (is_as_good || grant.holding.may_take_from(other.grant.reserved))
+                (is_as_good
+                    || cannot_await_split && other.is_idling()
+                    || grant.holding.may_take_from(other.grant.reserved))
+                    && pay_their_way(&other.coins)
                     && other.gives_way_to(taker, fair_price, height)
             };
             if is_climb && dealt.is_empty() && fitting.is_none() && !plan.free_coins.is_empty() {
@@ -198,10 +211,10 @@ impl Engine {
                 break;
             }
             is_short = false;
-            // Its limit allows for one coin, and may be no more than the going rate takes with that.
-            if claim.is_for_htlcs() && coins.len() > 1 {
+            // Its limit was set before its coins were known, and may be less than the going rate takes with them.
+            if !claim.is_penalty && coins.len() > 1 {
                 let (going, weight) = (draft.bid.going_rate, claim.weight_with(coins.len()));
-                draft.bid.limit = draft.bid.limit.max(claim.stake.if_gainful(going, weight));
+                draft.bid.limit = draft.bid.limit.max(claim.stake.with_its_coins(going, weight));
             }
         }
 

@@ -6,6 +6,7 @@ use bitcoin::{Amount, FeeRate, Weight};
 use crate::broadcaster::survey::Standing;
 use crate::plan::market::{Market, REACH, fee_at, scaled};
 use crate::plan::price::{BASE_PREMIUM, PENALTY_PREMIUM, Price, Urgency, believed, promised_reach};
+use crate::plan::unseen::Ceiling;
 use crate::resolver::budget::{just_above, less};
 use crate::resolver::claim::Claim;
 use crate::tracker::deadlines::LEISURELY;
@@ -35,6 +36,7 @@ pub(crate) struct Bid {
     pub rate: FeeRate,
     /// How far announcements between blocks may raise that.
     pub echo_rate: FeeRate,
+    pub ceiling: Ceiling,
     /// What `rate` would be, had no block passed the claim over.
     pub opening_rate: FeeRate,
     /// The market's rate that both rest on.
@@ -149,6 +151,7 @@ impl Bid {
         Self {
             rate,
             echo_rate: scaled(rate, 2000),
+            ceiling: Ceiling::NONE,
             opening_rate,
             going_rate,
             limit: allowance.map_or(alone, |allowance| allowance.limit.min(means)),

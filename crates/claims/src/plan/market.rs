@@ -163,6 +163,11 @@ impl Market {
         let rate = self.going_rate(1);
         if rate <= HIGHEST_BELIEVED { rate } else { self.estimate(1).min(HIGHEST_BELIEVED) }
     }
+
+    /// No block says what it took, so the estimates may be far too low.
+    pub fn is_unseen(&self) -> bool {
+        self.last_block.is_none() && !self.awaits_blocks
+    }
 }
 
 /// One replica's view of the market, in sat for 1,000 weight units.

@@ -190,6 +190,12 @@ impl Stake {
         if bare + self.later_fees(going_rate) <= self.contested_value() { bare } else { Amount::ZERO }
     }
 
+    /// The same once its fee coins are known. A commitment keeps to its HTLCs' budget.
+    pub fn with_its_coins(&self, going_rate: FeeRate, weight: Weight) -> Amount {
+        let fee = self.if_gainful(going_rate, weight);
+        if self.stage == Stage::Commitment { fee.min(self.spendable(WHOLE, going_rate)) } else { fee }
+    }
+
     /// The most that it pays beyond the going rate, to replace a rival or after blocks have passed it over.
     pub fn for_outbidding(&self, height: u32, going_rate: FeeRate) -> Amount {
         // A rival for an output is about to take it. One for the funding output only costs time.

@@ -43,7 +43,7 @@ impl Engine {
             return;
         }
         report.next_report = self.now + REPORT_EVERY;
-        self.insure(0);
+        self.insure(0, false);
         self.command(Command::SetCover(as_of.map(|as_of| self.measure(as_of))));
     }
 
@@ -63,7 +63,7 @@ impl Engine {
 
     /// How much of `supply_sat` insures HTLCs. No replica knows which were admitted, so their need counts as far as
     /// admission had room for it, and stays while the wallet shrinks. After a restart, the charges show what it held.
-    pub(crate) fn insure(&mut self, supply_sat: u64) -> u64 {
+    pub(crate) fn insure(&mut self, supply_sat: u64, is_unseen: bool) -> u64 {
         let (exposure, idle) = (&self.forecast.exposure, self.idle_channels());
         let (rates, spent_sat) = (exposure.rates(), self.forecast.charges.total_sat());
         let held = self.wallet.worth(FeeRate::from_sat_per_kwu(rates.insured.sat_per_kwu), |coin| coin.value);
@@ -75,7 +75,12 @@ impl Engine {
         let need_sat = exposure.nodes().values().map(|node| node.insured_sat(rates)).sum();
         let insured_sat = self.forecast.cover.insured_sat.max(held.to_sat() - promised_sat).min(need_sat);
         self.forecast.cover.insured_sat = insured_sat;
-        in_proportion(supply_sat, insured_sat.min(held.to_sat()), held.to_sat().max(1))
+        let (held_sat, kept_sat) = (held.to_sat(), insured_sat.min(held.to_sat()));
+        if is_unseen && kept_sat > 0 {
+            // The supply is counted at the estimate, and what every input costs beyond that may be gone already.
+            return supply_sat.saturating_sub(held_sat - kept_sat).max(kept_sat.min(supply_sat));
+        }
+        in_proportion(supply_sat, kept_sat, held_sat.max(1))
     }
 
     /// An outage may come before the split confirms. So while channels outnumber coins, it backs only one channel's HTLC.

@@ -156,7 +156,8 @@ impl Engine {
             return;
         }
         let whole = self.wallet.can_pay(market.planning_rate());
-        let (held, insured_sat) = (less(whole, self.reserved_for_split()), self.insure(whole.to_sat()));
+        let (held, insured_sat) =
+            (less(whole, self.reserved_for_split()), self.insure(whole.to_sat(), market.is_unseen()));
         let Forecast { exposure, charges, ledger, mass_close, .. } = &mut self.forecast;
         exposure.set_height(self.tracker.height());
         let old = std::mem::replace(

@@ -145,6 +145,17 @@ fn a_payment_that_failed_for_one_node_stays_failed_when_it_succeeds_for_another(
 }
 
 #[test]
+fn so_does_one_that_its_close_lacks() {
+    let mut world = World::new();
+    let id = carrying(&mut world, PARIS, Offered, 50);
+    settle(&mut world, ROME);
+    world.act_as(PARIS);
+    world.publish(id, 0);
+    world.mine(6);
+    assert_eq!(on_chain(&mut world, id).failed_htlcs.len(), 1);
+}
+
+#[test]
 fn a_node_cannot_read_anothers_preimage_by_offering_its_hash() {
     let mut world = rival::world();
     world.act_as(ROME);
@@ -203,6 +214,17 @@ fn an_htlc_that_came_after_its_preimage_sets_a_deadline_only_once_its_own_node_p
         world.mine(5);
         assert!(world.is_closed(late));
     }
+}
+
+#[test]
+fn a_neighbour_that_has_the_preimage_too_and_pays_it_onward_sets_it_none() {
+    let mut world = World::new();
+    [PARIS, ROME].into_iter().for_each(|node| settle(&mut world, node));
+    world.wait(1000);
+    let late = carrying(&mut world, PARIS, Received, 15);
+    carrying(&mut world, ROME, Offered, 100);
+    world.mine(4);
+    assert!(!world.is_sealed_anywhere(late));
 }
 
 #[test]

@@ -808,16 +808,24 @@ fn one_coin_backs_one_forward_until_its_split_has_confirmed() {
     world.set_fees(10, 1);
     world.mine(4);
     let onward = world.open();
-    let is_made = |payment: &u32| {
+    let is_made = |world: &mut World, payment: u32| {
         let incoming = world.open();
-        world.receive(incoming, *payment..payment + 1);
+        world.receive(incoming, payment..payment + 1);
         world.wait(1000);
         world.offer(onward, 0..payment + 1).is_none()
     };
-    let made = (0..20).take_while(is_made).count();
-    assert_eq!(made, 1);
+    assert!(is_made(&mut world, 0) && !is_made(&mut world, 1));
     world.await_split();
     assert_eq!(world.offer(onward, 0..2), None);
+    // Each has its blocks for a further split, so only the sum stops them.
+    let is_made_in_time = |payment: &u32| {
+        is_made(&mut world, *payment) || {
+            world.await_split();
+            world.offer(onward, 0..payment + 1).is_none()
+        }
+    };
+    let made = 2 + (2..20).take_while(is_made_in_time).count();
+    assert!((3..=8).contains(&made), "{made}");
 }
 
 /// Each closes its channel if the peer holds it, and our balance pays for that whatever the HTLC is worth.

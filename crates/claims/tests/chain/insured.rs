@@ -20,6 +20,7 @@ use crate::large_coins::{Debts, world_at};
 use crate::last_blocks::seeds;
 use crate::mempool::is_taken;
 use crate::rates::stale_estimates;
+use crate::shortages::{owing, won};
 use crate::world::World;
 
 const CLOSE_VB: u64 = 461;
@@ -62,6 +63,14 @@ enum Twist {
     Blind,
     /// They have no estimates at all.
     Unguided,
+    /// They say what blocks took until the last HTLC is admitted.
+    Blinded,
+    /// No more than three HTLCs come, so the wallet may hold several times their insurance.
+    Roomy,
+    /// The wallet has 30 coins and 500 sat/vB is insured, so a close's inputs weigh much.
+    Crumbled,
+    /// The wallet has enough for the closes too.
+    Rich,
 }
 
 struct Siege {
@@ -107,13 +116,12 @@ impl Siege {
 
     /// Nothing tells of the rise, so only a climb can find it.
     fn blind(seed: u64) -> Self {
-        let (slots, twist) = [(483, Twist::Tight), (8, Twist::Padding)][seed as usize % 2];
-        Self::draw_with(seed, slots, &[twist, Twist::Blind])
+        Self::blind_and(seed, &[])
     }
 
-    fn unguided(seed: u64) -> Self {
+    fn blind_and(seed: u64, more: &[Twist]) -> Self {
         let (slots, twist) = [(483, Twist::Tight), (8, Twist::Padding)][seed as usize % 2];
-        Self::draw_with(seed, slots, &[twist, Twist::Blind, Twist::Unguided])
+        Self::draw_with(seed, slots, &[&[twist, Twist::Blind], more].concat())
     }
 
     fn draw_with(seed: u64, slots: usize, twists: &[Twist]) -> Self {
@@ -122,11 +130,14 @@ impl Siege {
             *[20, 200, 200, 200, 500].choose(&mut dice).unwrap(),
             *[2, 2, 10, 50, 150, 300].choose(&mut dice).unwrap(),
         );
+        let setting = if twists.contains(&Twist::Crumbled) { 500 } else { setting };
         let calm = if twists.contains(&Twist::Blind) { 2 } else { calm };
         let insured = u64::from(setting.max(75).max(calm * 3 / 2));
         let (sat, count) =
             (insured * dice.random_range(1_500..16_000), *[1, 1, 2, 3, 6, 12, 30].choose(&mut dice).unwrap());
+        let sat = if twists.contains(&Twist::Rich) { 3 * sat + insured * 20_000 } else { sat };
         let count = if twists.contains(&Twist::Brink) { count.min(3) } else { count };
+        let count = if twists.contains(&Twist::Crumbled) { 30 } else { count };
         let spread = *[0, 80].choose(&mut dice).unwrap();
         let coins = (0..count).map(|_| sat / count * dice.random_range(100 - spread..=100 + spread) / 100);
         let mut world = world_at(calm, &Vec::from_iter(coins));
@@ -145,7 +156,8 @@ impl Siege {
         }
         if twists.contains(&Twist::Blind) {
             let estimate_percent = if twists.contains(&Twist::Unguided) { 0 } else { 100 };
-            let nodes = NodeSettings { block_stats: false, estimate_percent, ..stale_estimates() };
+            let block_stats = twists.contains(&Twist::Blinded);
+            let nodes = NodeSettings { block_stats, estimate_percent, ..stale_estimates() };
             replicas().for_each(|replica| world.chain.set_node(replica, nodes));
         }
         let ids = (0..dice.random_range(2..14_usize)).map(|_| world.open_limited_to(slots));
@@ -240,9 +252,13 @@ impl Siege {
         let (spread, mut declined) = (*[0, 2, 8].choose(&mut self.dice).unwrap(), 0);
         for payment in 0..60 {
             declined += u32::from(self.offer(payment, spread));
-            if declined == 3 {
+            if declined == 3 || self.admitted.len() == 3 && self.twists.contains(&Twist::Roomy) {
                 break;
             }
+        }
+        if self.twists.contains(&Twist::Blinded) {
+            let nodes = NodeSettings { block_stats: false, ..stale_estimates() };
+            replicas().for_each(|replica| self.world.chain.set_node(replica, nodes));
         }
         let top = self.insured * [100, 100, 100, 90, 60].choose(&mut self.dice).unwrap() / 100;
         let rises = [self.dice.random_range(0..6), self.dice.random_range(0..14)];
@@ -317,6 +333,32 @@ fn the_premiums_of_the_last_blocks_leave_every_admitted_htlc_a_coin() {
 }
 
 #[test]
+fn a_padded_close_may_pay_for_the_inputs_of_small_coins() {
+    assert_eq!(Siege::draw(518_359).play(), (1, vec![]));
+}
+
+#[test]
+fn a_close_that_is_out_with_many_small_coins_follows_a_small_rise() {
+    let mut world = world_at(2, &[60_000; 90]);
+    world.insure(MassClose { channels: 0, feerate_sat_vb: 500 });
+    let [id, _] = [(); 2].map(|()| world.open_limited_to(50));
+    world.wait(1_000);
+    let ours = world.htlc(Received, 0, 4_000_000, 30);
+    world.carry(id, &[ours]).unwrap();
+    assert_eq!(cause(world.run(Operation::MaySettle(vec![ours]))), None);
+    world.save_preimages(id, [0]);
+    let padding = (1_001..1_050).map(|payment| world.htlc(Received, payment, 400, 500));
+    let padded = Vec::from_iter([ours].into_iter().chain(padding));
+    world.carry(id, &padded).unwrap();
+    world.set_fees(470, 1);
+    world.mine_slowly_to(ours.cltv_expiry - 18);
+    world.wait(4_000);
+    assert!(world.chain.mempool_spender(world.funding(id)).is_some());
+    world.set_fees(500, 1);
+    assert_eq!(won(&mut world, id, 4_000_000, ours.cltv_expiry), 1);
+}
+
+#[test]
 fn two_replicas_do_not_borrow_the_same_coin() {
     assert_eq!(lost_with(483, Twist::Tight, [32_959]), 0);
 }
@@ -370,8 +412,97 @@ fn nor_does_a_rise_that_neither_blocks_nor_estimates_tell_of() {
 
 #[test]
 fn even_if_it_divides_a_batch_or_meets_the_last_two_blocks() {
-    let lost = [2_096, 2_009].map(|seed| Siege::blind(seed).play().1.len());
-    open_bug::expect_failure!("blind-claims-can-outspend-their-insurance", lost, right: [0, 0], today: [3, 2]);
+    for seed in [2_096, 2_009, 32_053, 44] {
+        let (worthwhile, lost) = Siege::blind(seed).play();
+        assert!(worthwhile > 0 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
+}
+
+#[test]
+fn a_blind_claim_is_in_its_last_block_beside_ordered_closes() {
+    let lost = Siege::blind_and(903_258, &[Twist::Closes, Twist::Outage]).play().1.len();
+    open_bug::expect_failure!("blind-claim-misses-its-last-block", lost, right: 0, today: 1);
+}
+
+#[test]
+fn closes_with_no_rate_to_go_by_leave_enough_for_the_last_htlc() {
+    for seed in [905_074, 905_137] {
+        let (worthwhile, lost) =
+            Siege::blind_and(seed, &[Twist::Closes, Twist::Rich, Twist::Unguided]).play();
+        assert!(worthwhile > 0 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
+}
+
+/// Channels that each owe a large HTLC, where nothing will tell of a rise.
+fn blind_debts(coins: &[u64], blocks: &[u32]) -> (World, Vec<Debts>) {
+    let mut world = world_at(2, coins).without_padding();
+    let nodes = NodeSettings { block_stats: false, ..stale_estimates() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    let debts = blocks.iter().map(|blocks| Debts::new(&mut world, 1, 40_000_000, *blocks)).collect();
+    world.await_split();
+    (world, debts)
+}
+
+#[test]
+fn a_short_blind_wallet_wins_a_little_above_the_insured_rate_too() {
+    let (mut world, debts) = blind_debts(&[1_000_000], &[24, 24]);
+    world.set_fees(230, 1);
+    assert!(debts.iter().all(|debt| debt.won(&mut world) == 1));
+}
+
+#[test]
+fn blind_closes_for_large_htlcs_leave_a_roomy_wallet_enough_for_their_claims() {
+    // After an outage, the climb has few blocks for its steps.
+    for outage in [15, 18, 21] {
+        let (mut world, debts) = blind_debts(&[150_000; 9], &[34, 34]);
+        world.set_fees(200, 1);
+        (0..outage).for_each(|_| drop(world.chain.mine()));
+        world.wait(15_000);
+        assert!(debts.iter().all(|debt| debt.won(&mut world) == 1), "{outage}");
+    }
+}
+
+#[test]
+fn a_blind_wallet_that_insures_only_a_whole_batch_does_not_divide_it() {
+    let (mut world, _) = blind_debts(&[265_000; 4], &[]);
+    let expiry = world.height() + 24;
+    let id = owing(&mut world, 16, 500_000, expiry);
+    world.await_split();
+    world.set_fees(200, 1);
+    world.mine_slowly_to(expiry);
+    assert_eq!(won(&mut world, id, 500_000, expiry), 16);
+}
+
+#[test]
+fn a_roomy_blind_wallet_bids_the_insured_rate_in_time_too() {
+    for seed in [61_004, 61_024] {
+        let (worthwhile, lost) = Siege::blind_and(seed, &[Twist::Roomy]).play();
+        assert!(worthwhile > 0 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
+}
+
+#[test]
+fn blind_closes_that_blocks_leave_out_give_their_coins_to_htlcs() {
+    for seed in [110_004, 110_006, 110_043, 110_060] {
+        let (worthwhile, lost) = Siege::blind_and(seed, &[Twist::Closes]).play();
+        assert!(worthwhile > 0 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
+}
+
+#[test]
+fn blind_closes_leave_coins_that_can_pay_for_an_htlc() {
+    use Twist::{Blinded, Closes, Outage, Unguided};
+    let sieges: [(u64, &[Twist]); 5] = [
+        (110_037, &[Closes]),
+        (150_082, &[Closes, Unguided]),
+        (150_142, &[Closes, Unguided]),
+        (150_039, &[Closes, Outage]),
+        (150_137, &[Closes, Blinded]),
+    ];
+    for (seed, twists) in sieges {
+        let (worthwhile, lost) = Siege::blind_and(seed, twists).play();
+        assert!(worthwhile > 0 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
 }
 
 fn lost_with<const N: usize>(slots: usize, twist: Twist, seeds: [u64; N]) -> usize {
@@ -394,6 +525,12 @@ fn promised_closes_leave_a_small_wallet_what_its_htlcs_are_insured_with() {
 #[ignore = "a search that takes minutes"]
 fn the_same_over_many_insured_sieges() {
     search(Siege::draw);
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_sieges_with_small_coins() {
+    search(|seed| Siege::draw_with(seed, 50, &[Twist::Padding, Twist::Outage, Twist::Crumbled]));
 }
 
 #[test]
@@ -423,10 +560,42 @@ fn the_same_over_many_blind_sieges() {
 #[test]
 #[ignore = "a search that takes minutes"]
 fn the_same_over_many_unguided_sieges() {
-    search(Siege::unguided);
+    search(|seed| Siege::blind_and(seed, &[Twist::Unguided]));
 }
 
-fn search(draw: fn(u64) -> Siege) {
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_sieges_blinded_after_admission() {
+    search(|seed| Siege::blind_and(seed, &[Twist::Blinded]));
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_roomy_sieges() {
+    search(|seed| Siege::blind_and(seed, &[Twist::Roomy]));
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_blind_sieges_with_closes() {
+    search(|seed| Siege::blind_and(seed, &[Twist::Closes]));
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_blind_closes_with_more_trouble() {
+    let more = [Twist::Outage, Twist::Unguided, Twist::Blinded];
+    search(|seed| Siege::blind_and(seed, &[Twist::Closes, more[seed as usize % 3]]));
+}
+
+#[test]
+#[ignore = "a search that takes minutes"]
+fn the_same_over_many_blind_closes_from_a_rich_wallet() {
+    let more = [Twist::Outage, Twist::Unguided, Twist::Roomy];
+    search(|seed| Siege::blind_and(seed, &[Twist::Closes, Twist::Rich, more[seed as usize % 3]]));
+}
+
+fn search(draw: impl Fn(u64) -> Siege) {
     let is_lost = |seed: &u64| {
         let siege = draw(*seed);
         let drawn = format!("insured at {}, {} slots, {:?}", siege.insured, siege.slots, siege.twists);

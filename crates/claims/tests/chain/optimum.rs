@@ -132,8 +132,16 @@ fn judge(count: u64) -> u64 {
 }
 
 #[test]
-fn a_short_wallet_keeps_95_percent_of_the_optimum_under_flat_fees() {
+fn a_short_wallet_keeps_90_percent_of_the_optimum_in_each_scene_and_95_on_average() {
     assert!(judge(40) >= 90);
+}
+
+/// Taking them by value over cost keeps 95% and 89% here.
+#[test]
+fn a_wallet_that_pays_for_few_channels_chooses_the_best_of_them() {
+    for scene in [62, 114].map(Scene::draw) {
+        assert!(scene.kept_sat() * 100 >= scene.optimum_sat() * 98);
+    }
 }
 
 /// Its first output is new, and the coins must still pass to it.

@@ -78,6 +78,37 @@ fn a_claim_that_only_a_mempool_showed_stays_paid_though_our_timeout_wins() {
     assert_paid(&mut world, id);
 }
 
+/// The bound of a limit: the two sides never hear of each other, and neither answer costs the node anything.
+#[test]
+fn a_claim_that_one_replica_alone_has_seen_is_told_twice_and_loses_nothing() {
+    let mut world = rival::world();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 60)]).unwrap();
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 10)]).unwrap();
+    world.close(&[onward], 1);
+    world.mine(2);
+    (1..5).for_each(|replica| world.kill(replica));
+    let claim = peers_claim(&mut world, onward, SAT);
+    world.chain.broadcast(std::slice::from_ref(&claim)).unwrap();
+    world.wait(2000);
+    assert!(is_told_paid(&world, onward));
+
+    world.kill(0);
+    world.chain.broadcast(&[rival::withdrawal(&claim, 20_000)]).unwrap();
+    (1..5).for_each(|replica| world.start(replica, Condition::Witnessed));
+    world.wait(3000);
+    world.mine(20);
+    let timeout = world.chain.confirmed_spender(output_of(&world, onward, SAT));
+    assert!(timeout.is_some() && told(&world).len() == 1, "the failure is true");
+
+    world.start(0, Condition::Witnessed);
+    world.wait(3000);
+    let found = on_chain(&mut world, onward);
+    assert_eq!((found.failed_htlcs, found.preimages), (vec![], vec![preimage(0)]));
+    world.mine(30);
+    assert!(world.chain.confirmed_spender(output_of(&world, incoming, SAT)).is_some());
+}
+
 #[test]
 fn one_parts_claim_does_not_pay_the_part_on_another_channel() {
     let mut world = rival::world();

@@ -85,6 +85,27 @@ fn an_htlc_that_is_on_its_way_when_the_listing_begins_is_not_forwarded() {
     assert!(is_short(world.offer(onward, 0..1)));
 }
 
+/// A step that asks for no signature is saved at its first attempt, so no later one can tell the listing of it.
+#[test]
+fn nor_is_one_whose_step_goes_out_only_once() {
+    let mut world = small_world();
+    let (full, incoming, onward) = (world.open(), world.open(), world.open());
+    assert_eq!(world.offer(full, 10_000..10_100), None);
+    world.new_writer();
+    world.wait(3000);
+    world.receive(incoming, 0..0);
+    world.drops = |message| matches!(&message.body, Body::Request(Request::Update(one, _)) if one.update.channel.id.0 == 2);
+    let step = world.step_carrying(incoming, &[world.htlc(Received, 0, 100_000, 40)]);
+    let step = channel::Step { counterparty: None, ..step };
+    let receiving = world.submit(Operation::Update { channel: incoming, step });
+    assert_eq!(world.offer(onward, 20_000..20_001), None);
+    world.wait(100);
+    assert!(!world.has_succeeded(receiving));
+    world.drops = |_| false;
+    world.result(receiving).unwrap();
+    assert!(is_short(world.offer(onward, 0..1)));
+}
+
 #[test]
 fn an_htlc_that_an_earlier_writer_left_on_a_minority_is_not_forwarded_once_it_is_repeated() {
     let mut world = small_world();

@@ -337,6 +337,22 @@ fn a_small_htlc_at_its_limit_is_announced_for_as_long_as_its_forward_can_be_save
     }
 }
 
+#[test]
+fn a_claim_with_no_budget_left_for_a_replacement_is_sent_again_as_it_is() {
+    let mut world = with_coins(OWN_NODE);
+    let closed = closed(&mut world, Close::Theirs, Offered, &[20_000]);
+    world.set_fees(2, 1);
+    world.leap(closed.expiry - world.height());
+    (0..45).for_each(|_| ignore_us(&mut world));
+    let last = waiting(&world, closed.targets[0].outpoint).unwrap();
+    for _ in 0..5 {
+        let before = world.sent.len();
+        ignore_us(&mut world);
+        let mut sent = world.sent[before..].iter().flat_map(|sent| &sent.package);
+        assert!(sent.any(|one| one.compute_txid() == last));
+    }
+}
+
 /// A revoked HTLC that its cheater has pinned at the miner alone.
 fn under_a_hidden_pin(fee_sat: u64) -> (World, OutPoint, u64) {
     let mut world = with_coins(OWN_NODE);

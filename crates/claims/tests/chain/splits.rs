@@ -75,7 +75,7 @@ fn a_commitment_that_is_out_alone_outbids_the_split_whose_coin_it_takes() {
 /// Blocks ask more than the estimate, and do not say so.
 #[test]
 fn a_split_that_a_claim_waits_for_doubles_its_bid() {
-    let won = [(8, 14), (10, 14), (14, 14), (10, 30)].map(|(blocks_left, sat_vb)| {
+    let won = [(8, 14), (8, 19), (10, 14), (14, 14), (10, 30)].map(|(blocks_left, sat_vb)| {
         let mut world = World::with_wallet(&[2_500]);
         let nodes = NodeSettings { block_stats: false, ..stale_estimates() };
         replicas().for_each(|replica| world.chain.set_node(replica, nodes));
@@ -89,7 +89,7 @@ fn a_split_that_a_claim_waits_for_doubles_its_bid() {
         // Before its last chance, in which it would take the coin from the split.
         won(&mut world, id, 5_000_000, expiry - 1)
     });
-    assert_eq!(won, [1; 4]);
+    assert_eq!(won, [1; 5]);
 }
 
 const LUMP_SAT: u64 = 25_000_000;
@@ -164,6 +164,16 @@ fn a_lone_claim_gets_the_coin_of_a_stuck_split_that_was_made_for_it() {
         let (mut world, ids) = behind_a_cheap_split(stale, sat_vb, 1, 100_000);
         forget_the_split(&mut world);
         assert_eq!(won_in_all(&mut world, &ids, 100_000), 1, "at {sat_vb} sat/vB");
+    }
+}
+
+#[test]
+fn it_does_not_wait_for_another_split_until_its_last_chance() {
+    for nodes in [NodeSettings { block_stats: false, ..stale_estimates() }, no_rates()] {
+        let (mut world, ids) = behind_a_cheap_split(nodes, 70, 1, 100_000);
+        forget_the_split(&mut world);
+        let expiry = world.height() + 22;
+        assert_eq!(won(&mut world, ids[0], 100_000, expiry - 1), 1);
     }
 }
 

@@ -29,12 +29,23 @@ pub enum Recovery {
     /// Its entries are being written. A part of them could make the old database pass for level.
     UnderWay,
     Done,
+    /// The cluster is behind, and every channel is left to its peer.
+    WithoutCluster,
+}
+
+/// What the operator has told this host's starts to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Order {
+    #[default]
+    None,
+    Recover,
+    RecoverWithoutCluster,
 }
 
 /// What this host knows, whichever database it starts on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Notes {
-    pub is_recovery_ordered: bool,
+    pub order: Order,
     /// From a recovery on, any unguarded channel may be at a commitment that is revoked.
     pub has_recovered: bool,
     /// The unguarded channels that have revoked a commitment since, so that this host knows their newest again.

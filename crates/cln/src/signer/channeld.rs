@@ -225,13 +225,16 @@ impl Relay {
 
     /// The peer's next messages. A channel that is given up hears only an `error`, so that the node fails it too.
     async fn hear(&self, peer: &mut Socket, channeld: &Sender) -> Option<Vec<Frame>> {
-        let Some(channel) = &self.guarded else { return peer.frames().await };
-        tokio::select! {
-            biased;
-            () = channel.reached(Stage::Closing) => {}
-            frames = peer.frames() => return frames,
-        }
-        if channel.stage() == Stage::Lost {
+        let is_lost = match &self.guarded {
+            None if self.node.is_stranded() => true,
+            None => return peer.frames().await,
+            Some(channel) => tokio::select! {
+                biased;
+                () = channel.reached(Stage::Closing) => channel.stage() == Stage::Lost,
+                frames = peer.frames() => return frames,
+            },
+        };
+        if is_lost {
             for _ in 0..ERRORS {
                 let error = peer::error(self.id, "we have lost this channel's state: please close it");
                 peer.sender.send(error).await;

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{io::BufReader, net::UnixListener};
 
-use super::{arrivals, close_to, health, json, log, node::Node, rpc::Rpc};
+use super::{arrivals, close_to, health, json, log, node::Node, rpc::Rpc, stranded};
 use crate::{
     protocol::{
         listing::{Hex, Listed},
@@ -41,8 +41,8 @@ pub fn manifest() -> Value {
             "openchannel",
             "htlc_accepted",
             "invoice_payment",
-            // Every way to open or to splice goes through one of these.
-            { "name": "rpc_command", "filters": ["fundchannel_start", "splice_init", "stfu_channels"] },
+            // Every way to open, to splice or to order a close goes through one of these.
+            { "name": "rpc_command", "filters": ["fundchannel_start", "splice_init", "stfu_channels", "close"] },
         ],
         "rpcmethods": [
             { "name": "quorumwatch-channels", "usage": "", "description": "Shows which channels are guarded" },
@@ -205,6 +205,10 @@ fn accept(node: &Node, offer: &Value) -> Result<()> {
 
 async fn judge_command(node: &Node, mut command: Value) -> Result<Value> {
     ensure!(command.is_object(), "the command is not valid JSON");
+    if command["method"] == "close" {
+        ensure!(!node.is_stranded(), stranded::NO_CLOSE);
+        return Ok(json!({ "result": "continue" }));
+    }
     if command["method"] != "fundchannel_start" {
         ensure!(!names_guarded(node, &command["params"]), "a guarded channel cannot be spliced");
         return Ok(json!({ "result": "continue" }));

@@ -12,12 +12,20 @@ use crate::{rules::guarded::Stage, secret};
 impl Node {
     /// After a crash at any point, the next start with the connector seals and ties the node again.
     pub async fn leave(&'static self) -> Result<()> {
+        // The command may be repeated, and has ended the order by then.
+        if self.is_stranded() || (self.left.initialized() && !self.level.initialized()) {
+            return self.leave_stranded().await;
+        }
         ensure!(self.level.initialized(), "the cluster has not answered yet");
         let known = self.all();
         self.check_nothing_is_guarded(&known).await?;
         let is_known = |channel: &Arc<Channel>| known.iter().any(|one| one.id == channel.id);
         ensure!(self.all().iter().all(is_known), "a guarded channel is being opened");
         _ = self.left.set(());
+        self.unguard().await
+    }
+
+    pub async fn unguard(&self) -> Result<()> {
         self.untie().await?;
         // If it comes back, the channels that it has by then are unguarded.
         self.edit_header(|header| header.unguarded = None).wait().await;

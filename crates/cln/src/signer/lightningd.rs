@@ -88,6 +88,8 @@ async fn answer(
             }
             stock.ask(bytes).await?
         }
+        // No cluster is left to wait for. A guarded channel's signature is false then, and it is to close anyway.
+        NodeRequest::SignAnnouncement { .. } if node.is_stranded() => stock.ask(bytes).await?,
         NodeRequest::SignAnnouncement { peer, dbid, announcement: Some(text) } if node.is_early() => {
             let keys = stock.ask(hsm::request::basepoints(peer, dbid)).await?;
             let (key, reply) = (hsm::basepoints(&mut Reader(&keys[2..]))?.funding, stock.ask(bytes).await?);
@@ -113,7 +115,7 @@ async fn answer(
         NodeRequest::SignClose { peer, dbid, number, .. } if !node.admits_close(peer, dbid, number).await => {
             let peer = hex::encode(peer.0);
             tracing::error!(
-                "the database has a revoked commitment of a channel with {peer}, who must close it"
+                "the database may have a revoked commitment of a channel with {peer}, who must close it"
             );
             reply::close_signature(FALSE_SIGNATURE)
         }

@@ -13,7 +13,10 @@ use super::{
     notes::NoteFile,
     start::Listing,
 };
-use crate::rules::{entry::Recovery, guarded::Guarded};
+use crate::rules::{
+    entry::{Order, Recovery},
+    guarded::Guarded,
+};
 
 pub struct Loaded {
     /// Otherwise it is new, or from an earlier release's file, and the datastore gets it once the start is level.
@@ -87,7 +90,7 @@ impl Node {
 
         self.edit_notes(move |notes| {
             notes.has_recovered = has_recovered;
-            (notes.is_recovery_ordered, notes.has_been_level) = (false, true);
+            (notes.order, notes.has_been_level) = (Order::None, true);
         })
         .await;
         let signed =

@@ -23,9 +23,9 @@ const CHANNEL_GROWTH: &[u8] = &[0; 4];
 pub fn header(file: &WriteTransaction) -> Result<Option<(Header, Notes)>> {
     for (table, growth) in [(HEADER, &[][..]), (HEADER_1, HEADER_GROWTH)] {
         if let Some(stored) = file.open_table(table)?.get(())? {
-            let (unguarded, is_recovery_ordered, delta, has_recovered, agreed) =
+            let (unguarded, order, delta, has_recovered, agreed) =
                 borsh::from_slice(&[stored.value(), growth].concat())?;
-            let notes = Notes { is_recovery_ordered, has_recovered, agreed, has_been_level: false };
+            let notes = Notes { order, has_recovered, agreed, has_been_level: false };
             return Ok(Some((Header { unguarded, delta, ..Header::default() }, notes)));
         }
     }
@@ -66,6 +66,7 @@ mod tests {
     use super::*;
     use crate::{
         folder,
+        rules::entry::Order,
         signer::{journal::Contents, notes::NoteFile},
     };
 
@@ -122,7 +123,7 @@ mod tests {
         let (stored, (_, notes)) = stored.zip(header(&change)?).expect("it has a header");
         assert!(matches!(&entries[..], [entry] if entry.is_abandoned && *entry.params == params));
         assert_eq!((stored.unguarded, stored.delta), (Some([BoltId([7; 32])].into()), Some(72)));
-        assert_eq!((notes.is_recovery_ordered, notes.has_recovered), (true, false));
+        assert_eq!((notes.order, notes.has_recovered), (Order::Recover, false));
         drop_tables(&change)?;
         assert!(rows(&change)?.is_empty());
         Ok(())

@@ -33,6 +33,7 @@ mod search;
 mod stale_offers;
 pub mod standby;
 mod start;
+pub mod stranded;
 mod takeover;
 mod unguarded;
 

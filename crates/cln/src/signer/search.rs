@@ -67,7 +67,9 @@ impl Node {
 
     /// The close may hold a forward that the database lacks, whose preimage counts until its source expires.
     pub async fn await_end_of_search(&self, found: &mut watch::Receiver<Found>) {
-        self.level.wait().await;
+        if !self.is_stranded() {
+            self.level.wait().await;
+        }
         let last = |rules: &mut Guarded| rules.received().map(|htlc| htlc.cltv_expiry).max();
         let expiry = self.closing().iter().filter_map(|channel| channel.with(last)).max();
         _ = found.wait_for(|found| Some(found.height) >= expiry).await;

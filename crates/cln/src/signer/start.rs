@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use channel::{Direction, Point};
-use client::{Error, Refusal, Writer};
+use client::{Error, Operator, Refusal, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
@@ -22,6 +22,7 @@ use super::{
     node::{Lightningd, Node, Slot},
     payments::Incoming,
     rpc::Rpc,
+    stranded,
 };
 use crate::{
     protocol::{
@@ -29,7 +30,7 @@ use crate::{
         peer::BoltId,
     },
     rules::{
-        entry::{Entry, Recovery},
+        entry::{Entry, Order, Recovery},
         guarded::{Guarded, Stage},
         refunds::Arrival,
         settings::Settings,
@@ -44,6 +45,7 @@ pub const AT_ONCE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For a start that cannot do without it. `lightningd` gives a plugin 60 s.
 const UTMOST_PATIENCE: Duration = Duration::from_secs(50);
+const ASK_IF_BEHIND_EVERY: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 pub type Listing = HashMap<BoltId, Listed>;
@@ -79,6 +81,27 @@ impl Node {
         incoming(&listing).for_each(|incoming| self.payments.lock().insert(incoming, Arrival::Earlier));
         self.payments.lock().stored_at_start.extend(incoming(&listing).map(|one| (one.channel, one.id)));
 
+        if self.is_stranded() {
+            self.strand(&listing, loaded.is_stored).await?;
+        } else {
+            self.judge(listing, loaded, is_tied, need).await?;
+        }
+        _ = self.started.set(());
+        self.early.end();
+        tokio::spawn(self.save_missed_preimages(kept));
+        tokio::spawn(self.do_chores());
+        tokio::spawn(self.tell_tips());
+        Ok(())
+    }
+
+    /// Returns once the start is level, or may go on without the cluster.
+    async fn judge(
+        &'static self,
+        listing: Listing,
+        loaded: Loaded,
+        is_tied: bool,
+        need: Option<&str>,
+    ) -> Result<()> {
         // Even then the cluster is shown the last secrets first, since it may have been restored too.
         let alone = match need {
             Some(need) => Err(anyhow!("{need} needs a majority of the cluster")),
@@ -89,8 +112,12 @@ impl Node {
                 log::stop(cause).await
             }
         });
-        if timeout(if need.is_some() { UTMOST_PATIENCE } else { PATIENCE }, self.level.wait()).await.is_err()
-        {
+        let level = timeout(if need.is_some() { UTMOST_PATIENCE } else { PATIENCE }, self.level.wait());
+        let is_level = tokio::select! {
+            level = level => level.is_ok(),
+            seen = self.await_behind(), if need.is_some() => return seen.and(Err(anyhow!(stranded::ADVICE))),
+        };
+        if !is_level {
             match self.all().iter().find(|channel| channel.stage() == Stage::Lost) {
                 Some(lost) => alone
                     .with_context(|| format!("the cluster has lost updates of channel {}", lost.bolt_id))?,
@@ -98,11 +125,16 @@ impl Node {
             }
             tracing::warn!("the cluster has not answered, so the guarded channels wait");
         }
-        _ = self.started.set(());
-        self.early.end();
-        tokio::spawn(self.save_missed_preimages(kept));
-        tokio::spawn(self.do_chores());
-        tokio::spawn(self.tell_tips());
+        Ok(())
+    }
+
+    async fn await_behind(&self) -> Result<()> {
+        // Most starts are level by then, and need no second client.
+        sleep(ASK_IF_BEHIND_EVERY).await;
+        let cluster = Operator::connect(&self.config).await?;
+        while !stranded::is_behind(&cluster).await {
+            sleep(ASK_IF_BEHIND_EVERY).await;
+        }
         Ok(())
     }
 
@@ -120,7 +152,7 @@ impl Node {
     }
 
     fn is_recovery_due(&self) -> bool {
-        self.notes.lock().is_recovery_ordered || self.header.lock().recovery == Recovery::UnderWay
+        self.notes.lock().order == Order::Recover || self.header.lock().recovery == Recovery::UnderWay
     }
 
     /// A row may have been given out twice, and belongs to the channel that the database lists.
@@ -161,7 +193,9 @@ impl Node {
         let backup = if has_pruned { self.rpc().await.backup().await? } else { HashMap::new() };
 
         let compare = || {
-            ensure!(self.header.lock().recovery != Recovery::UnderWay, "a recovery was cut short");
+            let recovery = self.header.lock().recovery;
+            ensure!(recovery != Recovery::UnderWay, "a recovery was cut short");
+            ensure!(recovery != Recovery::WithoutCluster, "the node has run without its cluster");
             self.compare_with_journal(&listing)?;
             if let Some((stranger, _)) = strangers.first() {
                 bail!("the journal lacks channel {}, which the cluster has", stranger.bolt_id);
@@ -378,7 +412,7 @@ fn incoming(listing: &Listing) -> impl Iterator<Item = Incoming> {
     })
 }
 
-fn warn_of_payments(listed: &Listed) {
+pub fn warn_of_payments(listed: &Listed) {
     for (_, htlc) in listed.htlcs(Direction::Offered) {
         tracing::warn!(
             "payment {:?} may have been paid, even if the node comes to show it failed",

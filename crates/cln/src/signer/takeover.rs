@@ -20,6 +20,9 @@ const FENCED: &str = "the cluster has another writer, or this node's folder is a
 impl Node {
     /// Returns once `lightningd` may open its database. That ends any other node which runs on the same one.
     pub async fn await_turn(&'static self) -> Result<()> {
+        if self.is_stranded() {
+            return Ok(());
+        }
         let operator = Operator::connect(&self.config).await?;
         if self.standby.is_some() {
             return self.stand_by(&operator).await;

@@ -14,6 +14,7 @@ impl Node {
         channel: Option<BoltId>,
         number: u64,
     ) -> Result<()> {
+        ensure!(!self.is_stranded(), "the node runs without its cluster, so it revokes nothing");
         let is_allowed = self.file(move |file| file.revoke(client.peer, client.dbid, number)).await;
         ensure!(is_allowed, "the node may have published commitment {number}, so close this channel again");
         if let Some(channel) = channel.filter(|id| self.notes.lock().doubts(*id)) {
@@ -24,6 +25,6 @@ impl Node {
 
     /// Before the signature leaves it.
     pub async fn admits_close(&'static self, peer: Point, dbid: u64, number: u64) -> bool {
-        self.file(move |file| file.sign(peer, dbid, number)).await
+        !self.is_stranded() && self.file(move |file| file.sign(peer, dbid, number)).await
     }
 }

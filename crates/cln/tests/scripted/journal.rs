@@ -87,7 +87,7 @@ fn is_signed(node: &mut Node, dbid: u64) -> Result<bool> {
     Ok(node.sign_our_commitment(dbid)? != hsm::reply::close_signature(hsm::FALSE_SIGNATURE))
 }
 
-fn announce(node: &mut Node, dbid: u64, row: &crate::database::Row) -> Result<Vec<u8>> {
+pub fn announce(node: &mut Node, dbid: u64, row: &crate::database::Row) -> Result<Vec<u8>> {
     let text = peer::announcement(ChainHash::REGTEST.to_bytes(), 1, Point([3; 33]), Point(PEER), &row.params);
     node.signer().ask(message(4, &[&short(&[&[0; 258][..], &text.0].concat()), &PEER, &dbid.to_be_bytes()]))
 }

@@ -20,6 +20,7 @@ mod rpc;
 mod secret;
 mod standby;
 mod starts;
+mod stranded;
 mod terms;
 mod unguarded;
 mod wire;
@@ -89,10 +90,14 @@ fn main() -> Result<()> {
         old_state::the_journal_proves_a_cluster_old,
         old_state::a_peer_proves_a_cluster_old,
         old_state::the_folder_proves_a_cluster_and_a_database_old_together,
-        old_state::such_a_node_starts_again_for_its_wallet,
         old_state::also_if_that_database_lacks_the_channel,
         old_state::the_folder_shows_a_database_to_be_old_without_the_cluster,
         old_state::of_two_nodes_only_one_runs,
+        stranded::a_node_starts_for_its_wallet_and_leaves_once_its_channels_are_gone,
+        stranded::no_folder_lets_it_sign_or_revoke_a_commitment,
+        stranded::a_start_that_needs_a_cluster_which_is_behind_says_what_to_do,
+        stranded::it_waits_for_no_announcement_and_takes_no_close,
+        stranded::no_node_is_stranded_beside_a_cluster_that_may_serve,
         unguarded::a_recovery_collects_what_was_settled_onward,
         unguarded::a_recovery_closes_no_channel_that_may_have_moved_on,
         unguarded::a_preimage_from_a_close_is_collected_after_the_node_has_died,

@@ -104,7 +104,7 @@ fn await_note(node: &Node, secret: &[u8]) -> Result<()> {
 }
 
 /// Returns the channel, a backup of the node that is as old as the cluster now is, and the last secret.
-fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
+pub fn roll_the_cluster_back(node: &mut Node) -> Result<(u64, Backup, Vec<u8>)> {
     let [dbid] = node.start_with()?;
     let (cluster, backup) = (node.cluster.clone(), node.backup()?);
     let all = |fault: fn(u8) -> Op| (0..5).try_for_each(|replica| cluster.apply(&fault(replica)));
@@ -174,13 +174,6 @@ fn a_start_stops_the_close(node: &mut Node, lose: fn(&mut Database)) -> Result<S
 pub fn the_folder_proves_a_cluster_and_a_database_old_together(node: &mut Node) -> Result<()> {
     let said = a_start_stops_the_close(node, |_| ())?;
     ensure!(said.contains("the node's state is old"), "{said:?}");
-    Ok(())
-}
-
-pub fn such_a_node_starts_again_for_its_wallet(node: &mut Node) -> Result<()> {
-    a_start_stops_the_close(node, |_| ())?;
-    let running = node.command(&["recover"]).and_then(|_| node.start()).iter().count();
-    open_bug::expect_failure!("cln-cannot-start-beside-a-cluster-that-is-behind", running, right: 1, today: 0);
     Ok(())
 }
 

@@ -70,6 +70,14 @@ fn a_damaged_store_that_its_witness_exposes_is_lost_for_every_record() {
 }
 
 #[test]
+fn so_is_one_that_then_reboots() {
+    let mut bench = damaged(&[(A, A), (A, A), (C, C)]);
+    bench.start(2, Condition::Blank);
+    bench.deliver();
+    assert_eq!(resume(&mut bench, &[]), 0);
+}
+
+#[test]
 fn so_is_a_damaged_image_that_its_peers_expose() {
     let mut bench = blackout();
     let image = bench.disks[2].clone();

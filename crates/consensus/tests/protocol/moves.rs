@@ -101,6 +101,20 @@ fn a_replica_keeps_its_slot_while_any_peer_hears_it_and_through_a_restart() {
 }
 
 #[test]
+fn two_votes_accept_nobody() {
+    let mut scene = Scene::new();
+    scene.bench.kill(0);
+    scene.claim(0, 1);
+    let is_of_first_pair = |address| matches!(address, Address::Replica(1 | 2));
+    scene.bench.pass_only(move |from, to, message| {
+        vote_in(message).is_none() || is_of_first_pair(from) == is_of_first_pair(to)
+    });
+    assert_eq!(scene.pass(8000), [0; 5]);
+    scene.bench.heal();
+    assert_eq!(scene.pass(8000), [1, 0, 0, 0, 0]);
+}
+
+#[test]
 fn two_trusted_peers_accept_nobody_even_beside_a_doubted_one() {
     let mut scene = Scene::new();
     scene.bench.kill(0);

@@ -67,6 +67,37 @@ fn real_disks_that_return_one_or_more_at_a_time_serve_no_more_and_neither_histor
     }
 }
 
+/// Its later lives are none that the loss names, so only its peers' number tells it.
+#[test]
+fn a_real_disk_that_meets_three_tripped_stores_trips_too() {
+    let (mut bench, _, real) = two_histories(&[0, 0, 0]);
+    bench.restore(0, real[0].clone());
+    bench.wait(1500);
+    assert_eq!(behind(&bench).len(), 5);
+}
+
+#[test]
+fn one_that_missed_the_proven_update_does_not_trip_beside_a_single_image() {
+    let mut bench = Bench::new();
+    let images = bench.disks.clone();
+    for index in replicas().flat_map(|index| [index; 3]) {
+        bench.start(index, Condition::Unproven);
+        bench.wait_until(|bench| bench.trusted().len() == 5);
+    }
+    bench.kill(0);
+    let secret = revoke(&mut bench, A);
+    bench.wait(100);
+    let real = bench.disks.clone();
+    bench.silence_writers();
+    roll_back(&mut bench, &images);
+    let writer = bench.new_writer();
+    assert_eq!(check(&mut bench, writer, A, secret), Verdict::Behind);
+    bench.wait(300);
+    (0..4).zip(real).for_each(|(index, disk)| bench.restore(index, disk));
+    bench.wait(1500);
+    assert_eq!(behind(&bench), [4]);
+}
+
 #[test]
 fn an_image_that_was_down_when_the_proof_came_trips_too() {
     let Rollback { mut bench, writer, secrets, .. } = rollback();

@@ -28,6 +28,10 @@ pub fn is_put(message: &Message) -> bool {
     is_request(message, |request| matches!(request, Request::PutValues { .. }))
 }
 
+fn is_put_of(message: &Message, bytes: &[u8]) -> bool {
+    matches!(&message.body, Body::Request(Request::PutValues { values, .. }) if *values[0].bytes == *bytes)
+}
+
 pub fn is_value_fetch(message: &Message) -> bool {
     is_request(message, |request| matches!(request, Request::FetchValues(_)))
 }
@@ -108,6 +112,57 @@ fn a_put_that_was_on_its_way_during_a_takeover_is_never_acknowledged() {
     // That rival never announced itself, so the writer takes a new epoch and goes on.
     bench.result(late).unwrap();
     assert!(bench.disks[0].image.values.get(ValueId(1).into()).unwrap().stamp.epoch > epoch);
+}
+
+#[test]
+fn a_new_epoch_does_not_rank_a_put_above_a_later_one() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !is_put(message));
+    bench.submit(0, put_of(1, b"first"));
+    bench.deliver();
+    // Three hold the second, and the writer hears of none.
+    bench.pass_only(|from, to, message| match to {
+        Address::Replica(index) => !is_put(message) || (index < 3 && is_put_of(message, b"second")),
+        _ => !matches!(from, Address::Replica(..3)),
+    });
+    bench.submit(0, put_of(1, b"second"));
+    bench.deliver();
+    assert!((0..3).all(|replica| held(&bench, replica, 1) == Some(b"second")));
+
+    // A rival that never announces itself makes the writer take a new epoch, and the second put is then lost on its way.
+    let epoch = Epoch { counter: 9, random: 9 };
+    replicas().for_each(|index| bench.request(index, Request::ListValues { epoch, from: ValueId(0).into() }));
+    bench.pass_only(|_, _, message| !is_put_of(message, b"second"));
+    bench.wait_until(|bench| {
+        let is_restamped =
+            |request: &Request| matches!(request, Request::PutValues { epoch, .. } if epoch.counter > 9);
+        bench.held.iter().any(|(.., message)| is_request(message, is_restamped))
+    });
+    bench.silence_writers();
+    bench.heal();
+    let next = bench.new_writer();
+    assert_eq!(read(&mut bench, next), [(1, b"second".to_vec())]);
+}
+
+/// A read counts a page as a disk that holds the put, and as a promise.
+#[test]
+fn a_page_of_values_waits_for_the_flush() {
+    let mut bench = Bench::new();
+    bench.pass_only(|_, _, message| !is_put(message));
+    bench.submit(0, put_of(1, b"unflushed"));
+    bench.deliver();
+    let (from, _, put) = bench.held.pop().unwrap();
+    let Body::Request(Request::PutValues { epoch, .. }) = put.body else { panic!("no put was held") };
+    let list = Body::Request(Request::ListValues { epoch, from: ValueId(0).into() });
+    let list = Message { id: put.id + 1, body: list, ..put.clone() };
+    let replica = bench.replicas[0].as_mut().unwrap();
+    [put, list].into_iter().for_each(|message| replica.receive(bench.now, from, message));
+    let Effects { writes, now, after_flush } = replica.take_effects();
+    let is_page = |action: &Action| {
+        matches!(action, Action::Send(_, Message { body: Body::Answer(Answer::ValuePage { .. }), .. }))
+    };
+    assert!(writes.iter().any(|write| write.change.needs_flush()));
+    assert_eq!((now.iter().any(is_page), after_flush.iter().any(is_page)), (false, true));
 }
 
 #[test]

@@ -289,6 +289,7 @@ fn main() -> Result<()> {
         full_disks::a_start_after_the_pruning_names_the_claim_in_an_alarm,
         outcomes::so_does_one_on_the_peers_commitment,
         outcomes::so_does_one_that_came_in_over_an_adopted_channel,
+        outcomes::its_block_reports_no_second_forward_once_the_incoming_channel_has_closed,
         proofs::nor_does_one_without_the_watch,
         splices::the_nodes_own_is_aborted,
         splices::a_peers_is_aborted_whatever_the_nodes_setting,

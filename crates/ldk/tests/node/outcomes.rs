@@ -146,3 +146,25 @@ pub fn so_does_one_that_came_in_over_an_adopted_channel(cluster: &Arc<Cluster>) 
     let path = Path { ab: adopted.ab, bc };
     settle_from_the_mempool(&mut world, &path, |world, payment| claim_on_our_commitment(world, &bc, payment))
 }
+
+/// LDK itself knows a second claim for a duplicate only while that channel is open.
+pub fn its_block_reports_no_second_forward_once_the_incoming_channel_has_closed(
+    cluster: &Arc<Cluster>,
+) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let path = world.open_path()?;
+    let payment = closes::send_held(&mut world, &path, SAT)?;
+    world.save_b()?;
+    claim_on_our_commitment(&mut world, &path.bc, &payment)?;
+    world.run_until("A to pay", |world| {
+        world.books.sent.contains(&payment.hash) && !world.has_htlcs(path.ab.id)
+    })?;
+    refunds::order_close(&mut world, &path.ab)?;
+    world.run_until("B to close", |world| world.b().channel(path.ab.id).is_err())?;
+    for _ in 0..refunds::BURIED_BLOCKS {
+        world.mine(1)?;
+    }
+    world.save_b()?;
+    ensure!(world.books.reports_of_b == [None], "B has reported {:?}", world.books.reports_of_b);
+    Ok(())
+}

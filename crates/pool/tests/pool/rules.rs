@@ -204,6 +204,19 @@ fn a_replica_stays_where_the_operator_has_moved_it() {
 }
 
 #[test]
+fn no_drain_begins_beside_a_replica_that_is_down() {
+    let mut world = World::new(10, 1);
+    world.down.insert(host(2));
+    world.run(REPAIR_AFTER / 2);
+    world.etcd.orders.draining.insert(host(0));
+    world.run(REPAIR_AFTER / 4);
+    assert_eq!(world.moves, []);
+    world.down.clear();
+    world.run(LONG);
+    assert_eq!(Vec::from_iter(world.moves.iter().map(|moving| moving.reason)), [Reason::Drain]);
+}
+
+#[test]
 fn a_drain_that_cannot_go_on_gives_way_to_a_repair() {
     let mut world = World::new(10, 1);
     world.etcd.orders.draining.insert(host(0));

@@ -251,7 +251,13 @@ impl Oracle {
         // A read hides the preimage of an HTLC that was taken back.
         let is_hidden = |preimage: channel::Preimage| view.taken_back().contains(&preimage.hash());
         let still_needed = |fact: &&Fact| {
-            self.channels[&view.id].facts.contains(fact) && !fact.preimage().is_some_and(is_hidden)
+            let truth = &self.channels[&view.id];
+            // One that an update of the view's has ended is true again only by a later save, for a retry.
+            let first = before.state.as_ref().map_or(0, |state| state.seq as usize + 1);
+            let mut since = truth.saved.iter().take(view.saved_count() as usize).skip(first);
+            truth.facts.contains(fact)
+                && since.all(|state| is_of_use(fact, state))
+                && !fact.preimage().is_some_and(is_hidden)
         };
         before.state.as_ref().is_none_or(|state| holds_state(view, state))
             && before.facts.iter().filter(still_needed).all(|fact| holds_fact(view, fact))

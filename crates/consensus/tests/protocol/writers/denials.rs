@@ -94,6 +94,34 @@ fn a_denied_step_does_not_come_back_with_an_old_disk_in_a_zone_that_is_cut_off()
 }
 
 #[test]
+fn nor_with_the_copy_that_a_backup_beside_it_has_taken() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let old = bench.disks[0].clone();
+    (0..2).for_each(|index| bench.restore(index, Disk::default()));
+    bench.heal();
+    bench.wait_until(|bench| bench.trusted().len() == 5);
+    bench.wait(500);
+    // It is of the replica's present store, and knows neither the step nor the writer that denies it.
+    let backup = bench.disks[1].clone();
+    let writer = bench.new_writer();
+    bench.wait(500);
+    assert_eq!(read(&mut bench, writer).seq, 0);
+
+    bench.pass_only(|from, to, _| match (from, to) {
+        (Address::Replica(from), Address::Replica(to)) => (from < 2) == (to < 2),
+        _ => false,
+    });
+    bench.wait(2000);
+    bench.restore(0, old);
+    bench.restore(1, backup);
+    bench.wait(4000);
+    assert!(bench.record(1, A).tail.is_some(), "the scene is not set");
+    assert_eq!(number_in_the_end(&mut bench), 0);
+}
+
+#[test]
 fn full_disks_deny_no_opening_that_they_cannot_veto() {
     let mut bench = Bench::new();
     let opening = bench.opening(C);

@@ -29,6 +29,14 @@ fn put_back(bench: &mut Bench, index: u8, disk: &Disk) {
 
 /// `save` revokes commitment 0, and power is cut. Returns the real disks, with the images in service.
 fn on_images(node: OnImages, save: impl FnOnce(&mut Bench, Step)) -> (Bench, [Disk; 5]) {
+    on_images_that_start(Condition::Unproven, node, save)
+}
+
+fn on_images_that_start(
+    condition: Condition,
+    node: OnImages,
+    save: impl FnOnce(&mut Bench, Step),
+) -> (Bench, [Disk; 5]) {
     let mut bench = Bench::new();
     bench.wait(300);
     let (images, step) = (bench.disks.clone(), bench.next_step(A, 1));
@@ -37,7 +45,8 @@ fn on_images(node: OnImages, save: impl FnOnce(&mut Bench, Step)) -> (Bench, [Di
     bench.heal();
     let real = bench.disks.clone();
     assert!(real.iter().all(|disk| disk.image.channels[&A].saved_count() == 1));
-    replicas().zip(images).for_each(|(index, image)| bench.restore(index, image));
+    bench.disks = images;
+    replicas().for_each(|index| bench.start(index, condition));
     replicas().for_each(|index| bench.show_chain(index, HEIGHT));
     await_trust(&mut bench);
     let writer = bench.new_writer();
@@ -140,19 +149,21 @@ fn a_share_for_a_tail_that_was_first_copied_counts() {
     });
 }
 
+fn save_and_try_again(bench: &mut Bench, step: Step) {
+    save_on(SIDES[0])(bench, step);
+    bench.silence_writers();
+    let (from, _, mut again) = bench.held.iter().find(|(.., held)| is_update(held)).unwrap().clone();
+    let Body::Request(Request::Update(proposal, _)) = &mut again.body else { unreachable!() };
+    proposal.stamp.attempt += 1;
+    let stamp = proposal.stamp;
+    bench.replicas[0].as_mut().unwrap().receive(bench.now, from, again);
+    bench.deliver();
+    assert_eq!(bench.record(0, A).tail.as_ref().unwrap().stamp, stamp);
+}
+
 #[test]
 fn a_share_still_counts_once_its_replica_has_given_a_later_one() {
-    assert_outlasts_images(|bench, step| {
-        save_on(SIDES[0])(bench, step);
-        bench.silence_writers();
-        let (from, _, mut again) = bench.held.iter().find(|(.., held)| is_update(held)).unwrap().clone();
-        let Body::Request(Request::Update(proposal, _)) = &mut again.body else { unreachable!() };
-        proposal.stamp.attempt += 1;
-        let stamp = proposal.stamp;
-        bench.replicas[0].as_mut().unwrap().receive(bench.now, from, again);
-        bench.deliver();
-        assert_eq!(bench.record(0, A).tail.as_ref().unwrap().stamp, stamp);
-    });
+    assert_outlasts_images(save_and_try_again);
 }
 
 #[test]
@@ -364,7 +375,7 @@ fn a_backup_with_a_step_that_lost_to_a_close_stops_no_frozen_channel() {
     }
 }
 
-/// The stores in service are then no images of the real disks, so only the rejoin can keep those disks' shares.
+/// The stores in service are then no images of the real disks.
 #[test]
 fn the_last_update_outlasts_images_that_empty_disks_have_replaced() {
     for side in SIDES {
@@ -372,5 +383,65 @@ fn the_last_update_outlasts_images_that_empty_disks_have_replaced() {
         replicas().for_each(|index| put_back(&mut bench, index, &Disk::default()));
         (0..3).zip(&real).for_each(|(index, disk)| put_back(&mut bench, index, disk));
         assert_eq!(signed(&mut bench), [Some(1); 5], "saved on {side:?}");
+    }
+}
+
+/// Images that come with their witnesses resume nothing, so the real disks contest nothing and lose their tails. Once empty
+/// disks have replaced the images, only the shares that those tails leave behind show the update.
+fn assert_shares_outlast_their_tails(node: OnImages, save: impl FnOnce(&mut Bench, Step)) {
+    let (mut bench, real) = on_images_that_start(Condition::Witnessed, node, save);
+    replicas().for_each(|index| put_back(&mut bench, index, &Disk::default()));
+    put_back(&mut bench, 0, &real[0]);
+    assert!(bench.record(0, A).tail.is_none(), "the scene is not set");
+    (1..3).zip(&real[1..]).for_each(|(index, disk)| put_back(&mut bench, index, disk));
+    assert!(!signed(&mut bench).contains(&Some(0)));
+}
+
+#[test]
+fn the_shares_of_tails_that_rejoins_drop_keep_the_revoked_state_unsigned() {
+    SIDES.into_iter().for_each(|side| assert_shares_outlast_their_tails(OnImages::Connects, save_on(side)));
+}
+
+#[test]
+fn also_if_one_of_the_three_has_given_a_later_share() {
+    assert_shares_outlast_their_tails(OnImages::Connects, save_and_try_again);
+}
+
+#[test]
+fn what_an_outranked_tail_had_accepted_is_copied() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step.clone());
+    // The rival stays a tail, and the two that hold the first step never hear of it.
+    let settles = |request: &Request| matches!(request, Request::Settle(_) | Request::Look { .. });
+    let is_apart = |address| matches!(address, Address::Replica(..2));
+    bench.pass_only(move |from, to, message| is_apart(from) == is_apart(to) && !is_request(message, settles));
+    let writer = bench.new_writer();
+    bench.save(writer, A, Step { holder: None, ..step }).unwrap();
+    bench.silence_writers();
+    bench.pass_only(move |from, _, message| {
+        let copies = is_request(message, |r| matches!(r, Request::Changes(_) | Request::Fetch(_)));
+        !(is_request(message, settles) || copies && is_apart(from))
+    });
+    bench.wait(2000);
+    let [first, rival] = [0, 2].map(|index| bench.record(index, A));
+    assert!(first.tail.as_ref().unwrap().stamp < rival.tail.as_ref().unwrap().stamp, "the scene is not set");
+    assert_eq!((rival.held().revoked_count, rival.accepted().revoked_count), (0, 1));
+}
+
+#[test]
+fn a_tail_that_gives_way_to_a_copied_veto_leaves_its_share() {
+    let mut bench = Bench::new();
+    let step = bench.next_step(A, 1);
+    strand(&mut bench, A, step);
+    let writer = bench.new_writer();
+    assert_eq!(read(&mut bench, writer).seq, 0);
+    bench.silence_writers();
+    bench.heal();
+    bench.wait(2000);
+    for record in [0, 2].map(|index| bench.record(index, A)) {
+        assert!(record.veto.is_some() && record.tail.is_none(), "the scene is not set");
+        let givers = record.shares.kept().into_iter().flat_map(|kept| kept.values());
+        assert_eq!(Vec::from_iter(givers.flat_map(|givers| givers.iter())), [0, 1]);
     }
 }

@@ -22,7 +22,7 @@ use crate::{
     world::World,
 };
 
-/// At 50 sat/vB, this wallet claims about 100 HTLCs.
+/// At 50 sat/vB, this wallet claims about 110 HTLCs.
 const COINS: usize = 30;
 const COIN_SAT: u64 = 54_400;
 const SAT_PER_VB: u32 = 50;
