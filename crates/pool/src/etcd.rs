@@ -17,7 +17,10 @@ use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 use tracing::warn;
 use wire::{HostPort, IDENTITY_FILE, TRUSTED_FILE};
 
-use crate::{Layout, Map, Name, Orders, Report, Upgrade};
+use crate::{
+    HostState, Layout, Map, Name, Orders, Report, Upgrade,
+    beats::{Beats, CHANGES_WITHIN},
+};
 
 /// In every member's certificate, so that it can be dialled at any address.
 pub(crate) const SERVER_NAME: &str = "etcd.quorumwatch";
@@ -32,6 +35,7 @@ const REPORTS: &str = "quorumwatch/reports/";
 const PATIENCE: Duration = Duration::from_secs(3);
 const LEASE: Duration = Duration::from_secs(8);
 const NEW_LEASE_EVERY: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// All the keys at one moment. One that cannot be read counts as absent.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +46,8 @@ pub struct Snapshot {
     pub placer: Option<Name>,
     /// By cell, what `pool upgrade` lets restart.
     pub upgrades: BTreeMap<Name, Upgrade>,
+    /// Changes for as long as that command runs.
+    pub upgrade_beat: Option<u64>,
     pub revisions: BTreeMap<String, Revision>,
 }
 
@@ -60,6 +66,8 @@ pub struct Etcd {
     members: Vec<HostPort>,
     client: Option<Client>,
     lease: Option<(LeaseId, Instant)>,
+    beats: Beats,
+    started: Instant,
 }
 
 impl Etcd {
@@ -69,10 +77,34 @@ impl Etcd {
     }
 
     pub(crate) fn through(bundle: &Path, members: Vec<HostPort>) -> Self {
-        Self { bundle: bundle.to_owned(), members, client: None, lease: None }
+        Self {
+            bundle: bundle.to_owned(),
+            members,
+            client: None,
+            lease: None,
+            beats: Beats::default(),
+            started: Instant::now(),
+        }
     }
 
-    pub async fn snapshot(&mut self) -> Result<Snapshot> {
+    /// Without the reports and the placer whose writers are dead. The first call takes the time to tell.
+    pub async fn live_snapshot(&mut self) -> Result<Snapshot> {
+        let (began, key) = (Instant::now(), |host: &Name| format!("{REPORTS}{host}"));
+        loop {
+            let mut all = self.snapshot().await?;
+            let may_be_up =
+                |host: &&Name| all.map.hosts.get(host).is_none_or(|state| *state == HostState::Up);
+            let mut writers = all.reports.keys().filter(may_be_up).map(key).chain([PLACER.to_owned()]);
+            if began.elapsed() >= CHANGES_WITHIN || !writers.any(|key| self.beats.awaits(&key)) {
+                all.reports.retain(|host, _| self.beats.is_live(&key(host)));
+                all.placer.take_if(|_| !self.beats.is_live(PLACER));
+                return Ok(all);
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    pub(crate) async fn snapshot(&mut self) -> Result<Snapshot> {
         let list =
             async |client: &Client| Ok(client.list_prefix(PREFIX).await?.into_stream().try_collect().await?);
         let records: Vec<_> = self.call(list).await?;
@@ -84,15 +116,19 @@ impl Etcd {
                 MAP => all.map = decode(&key, value).unwrap_or_default(),
                 ORDERS => all.orders = decode(&key, value).unwrap_or_default(),
                 PLACER => all.placer = record.metadata().lease.and_then(|_| decode(&key, value)),
-                UPGRADE => {
-                    all.upgrades =
-                        record.metadata().lease.and_then(|_| decode(&key, value)).unwrap_or_default()
+                UPGRADE if record.metadata().lease.is_some() => {
+                    all.upgrades = decode(&key, value).unwrap_or_default();
+                    all.upgrade_beat = Some(record.metadata().modified_revision.get().unsigned_abs());
                 }
                 _ => {
                     let host = key.strip_prefix(REPORTS).and_then(|name| name.parse::<Name>().ok());
                     all.reports.extend(host.and_then(|host| Some((host, decode(&key, value)?))));
                 }
             }
+        }
+        self.beats.look(self.started.elapsed(), &all.revisions);
+        if !self.beats.is_live(UPGRADE) {
+            (all.upgrades, all.upgrade_beat) = Default::default();
         }
         Ok(all)
     }
@@ -117,6 +153,11 @@ impl Etcd {
         self.put(UPGRADE, upgrades, Some(lease), Vec::new).await.map(drop)
     }
 
+    /// No change of wire version is decided afterwards.
+    pub async fn withdraw_upgrades(&mut self) -> Result<()> {
+        self.put(UPGRADE, &BTreeMap::<Name, Upgrade>::new(), None, Vec::new).await.map(drop)
+    }
+
     pub(crate) async fn map(&mut self) -> Result<Map> {
         let found = self.call(async |client| Ok(client.get(MAP).await?.into_record())).await?;
         Ok(found.and_then(|record| decode(MAP, record.value())).unwrap_or_default())
@@ -132,16 +173,22 @@ impl Etcd {
         if before.placer.as_ref().is_some_and(|elected| elected != placer) {
             return Ok(false);
         }
-        let (held, lease) = (self.lease.map(|(held, _)| held), self.lease().await?);
-        if before.placer.is_some() && held == Some(lease) {
-            return Ok(true);
-        }
+        // In every turn, which shows the commands that it lives.
+        let lease = self.lease().await?;
         self.put(PLACER, placer, Some(lease), || vec![before.unchanged(PLACER)]).await
     }
 
     pub(crate) async fn swap_map(&mut self, before: &Snapshot, placer: &Name, map: &Map) -> Result<bool> {
-        let name = serde_json::to_vec(placer)?;
-        let checks = || vec![before.unchanged(MAP), TransactionCheck::value(PLACER, Equal, name.clone())];
+        let (name, grants) = (serde_json::to_vec(placer)?, serde_json::to_vec(&before.upgrades)?);
+        let decides =
+            before.upgrades.keys().any(|cell| map.has_decided(cell) && !before.map.has_decided(cell));
+        let checks = || {
+            let in_office = [before.unchanged(MAP), TransactionCheck::value(PLACER, Equal, name.clone())];
+            // That cannot be taken back, so a pause or a withdrawal since the snapshot must still count.
+            let as_ordered =
+                [before.unchanged(ORDERS), TransactionCheck::value(UPGRADE, Equal, grants.clone())];
+            in_office.into_iter().chain(as_ordered.into_iter().filter(|_| decides)).collect()
+        };
         self.put(MAP, map, None, checks).await
     }
 

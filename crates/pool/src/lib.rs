@@ -7,6 +7,7 @@
 //! Nothing here is trusted with safety. A cell's replicas decide who holds a slot, and the map only follows them.
 
 pub mod agent;
+mod beats;
 mod etcd;
 mod folder;
 mod layout;
@@ -22,7 +23,7 @@ pub use folder::{CELLS, Folder, OPERATOR, is_born, make_siblings, put, standbys}
 pub use layout::{Cell, Control, Host, LAYOUT_FILE, Layout, Slot};
 pub use map::{
     CellMap, Freshness, HostState, Map, Move, Orders, Pin, Place, Reason, Report, Running, Upgrade, Wait,
-    Work,
+    Wire, Work,
 };
 pub use name::Name;
 pub use overview::{CellView, HostView, MoveView, Overview, SlotView};

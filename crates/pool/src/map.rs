@@ -34,6 +34,34 @@ pub struct CellMap {
     pub waits: Option<Wait>,
     /// All five have been ready for so long that no old store is needed.
     pub drops_old_stores: bool,
+    #[serde(default)]
+    pub wire: Wire,
+}
+
+/// A new wire version cannot roll, so the placer decides once for the whole cell. It is no work, and bars none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wire {
+    #[default]
+    Undecided,
+    /// `pool upgrade` asks for the change, and only checks that name this round count for it.
+    Checking { round: u64 },
+    /// Every process of the cell that speaks an older version is stopped, whenever and wherever it turns up.
+    Decided { version: u8 },
+}
+
+impl Wire {
+    /// For this release's version, or a later one.
+    pub fn is_decided(self) -> bool {
+        matches!(self, Self::Decided { version } if version >= wire::WIRE_VERSION)
+    }
+
+    pub fn round(self) -> Option<u64> {
+        match self {
+            Self::Checking { round } => Some(round),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,11 +74,7 @@ pub struct Place {
 #[serde(rename_all = "snake_case")]
 pub enum Work {
     Move(Move),
-    Restart {
-        slot: usize,
-    },
-    /// A new wire version cannot roll.
-    RestartAll,
+    Restart { slot: usize },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +128,11 @@ impl fmt::Display for Wait {
 }
 
 impl Map {
+    /// Whether that cell is to speak this release's wire version.
+    pub(crate) fn has_decided(&self, cell: &Name) -> bool {
+        self.cells.get(cell).is_some_and(|mapped| mapped.wire.is_decided())
+    }
+
     /// A repair rests on a silence that only a placer which is still listening can vouch for.
     pub(crate) fn without_repairs(mut self) -> Self {
         for cell in self.cells.values_mut() {
@@ -145,10 +174,21 @@ pub struct Running {
     pub freshness: Freshness,
     /// What would stop its next start.
     pub fault: Option<String>,
+    /// The placer's round in which the installed program's last check began, if that has passed.
+    #[serde(default)]
+    pub passed_round: Option<u64>,
     /// How many cells it shares block space with, its own included.
     pub siblings: usize,
     /// `None` if it does not answer.
     pub says: Option<SlotReport>,
+}
+
+impl Running {
+    /// Whether it answers, in this release's wire version.
+    pub(crate) fn speaks_own_wire(&self) -> bool {
+        let process = self.says.as_ref().and_then(|says| says.process);
+        process.is_some_and(|process| process.wire_version == wire::WIRE_VERSION)
+    }
 }
 
 /// Whether a restart would change a replica.

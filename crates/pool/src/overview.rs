@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wire::{HostPort, REPLICAS};
 
 use crate::{
-    Cell, CellMap, Freshness, Host, HostState, Layout, Name, Reason, Snapshot, Upgrade, Wait,
+    Cell, CellMap, Freshness, Host, HostState, Layout, Name, Reason, Snapshot, Upgrade, Wait, Wire,
     placer::{attempts::Attempts, rules::next_map},
     seating::Seating,
     view::{Silences, View, zones_down},
@@ -51,6 +51,15 @@ pub struct CellView {
     pub waits: Option<Wait>,
     /// Each replica is known to start again on the new wire version.
     pub may_restart_all: bool,
+    /// The placer has decided that it speaks this program's wire version.
+    #[serde(default)]
+    pub is_on_this_wire: bool,
+    /// The hosts whose replicas bar that decision.
+    #[serde(default)]
+    pub wire_awaits: Vec<Name>,
+    /// The hosts that still run a replica which has a successor.
+    #[serde(default)]
+    pub replaced_on: Vec<Name>,
     #[serde(rename = "move")]
     pub moving: Option<MoveView>,
 }
@@ -127,6 +136,7 @@ impl Overview {
             settled: snapshot.placer.is_some()
                 && layout.hosts.iter().all(|host| snapshot.map.hosts.contains_key(&host.name))
                 && cells.iter().flat_map(|cell| &cell.slots).all(|slot| slot.fault.is_none())
+                && !cells.iter().any(|cell| cell.has_leftover(&hosts))
                 && zones_down(layout, &silences).is_empty()
                 && hosts.iter().all(|host| host.state == HostState::Up || host.replicas == 0)
                 && view.cells.values().all(|cell| cell.ready() == REPLICAS && !cell.has_candidate)
@@ -153,14 +163,17 @@ impl Overview {
     /// What may restart now. A slot with a fault goes last, since it may never do so.
     pub fn next_upgrades(&self) -> BTreeMap<Name, Upgrade> {
         let next = |cell: &CellView| {
-            let due = (0..REPLICAS).filter(|slot| cell.slots[*slot].outdated && cell.slots[*slot].spare);
+            let is_due = |slot: &SlotView| slot.outdated && slot.spare && !slot.other_wire;
+            let due = (0..REPLICAS).filter(|slot| is_due(&cell.slots[*slot]));
             due.min_by_key(|slot| cell.slots[*slot].fault.is_some()).map(Upgrade::Slot)
         };
-        let (old, rolling): (Vec<_>, Vec<_>) = self.cells.iter().partition(|cell| cell.has_other_wire());
+        let (old, rolling): (Vec<_>, Vec<_>) = self.cells.iter().partition(|cell| cell.awaits_new_wire());
         let mut upgrades =
             BTreeMap::from_iter(rolling.iter().filter_map(|cell| Some((cell.name.clone(), next(cell)?))));
         // One cell stops at a time, and only while those before it serve.
-        if rolling.iter().all(|cell| cell.ready >= quorum::MAJORITY) {
+        let serving =
+            |cell: &CellView| cell.slots.iter().filter(|slot| slot.ready && !slot.other_wire).count();
+        if rolling.iter().all(|cell| serving(cell) >= quorum::MAJORITY) {
             let first =
                 old.iter().min_by_key(|cell| cell.slots.iter().filter(|slot| slot.other_wire).count());
             upgrades.extend(
@@ -172,8 +185,14 @@ impl Overview {
 }
 
 impl CellView {
-    pub fn has_other_wire(&self) -> bool {
-        self.slots.iter().any(|slot| slot.other_wire)
+    pub fn awaits_new_wire(&self) -> bool {
+        !self.is_on_this_wire && self.slots.iter().any(|slot| slot.other_wire)
+    }
+
+    /// A replaced replica keeps its host from the next repair. A drained host takes none anyway, and its replica may
+    /// be too broken ever to hear of its successor.
+    pub fn has_leftover(&self, hosts: &[HostView]) -> bool {
+        hosts.iter().any(|host| !host.draining && self.replaced_on.contains(&host.name))
     }
 
     fn of(cell: &Cell, view: &View, seating: &Seating, waits: Option<Wait>) -> Self {
@@ -220,6 +239,8 @@ impl CellView {
             seating.standbys(name, zone).next().is_none() && seating.spare(name, zone).next().is_some()
         });
         let (standbys, lacks_standby) = (standbys.collect(), lacking.cloned().collect());
+        let wire = view.snapshot.map.cells.get(name).map_or(Wire::Undecided, |mapped| mapped.wire);
+        let bars = view.bars_to_new_wire(name, wire.round()).into_iter().filter(|_| !wire.is_decided());
         Self {
             name: name.clone(),
             ready: standing.ready(),
@@ -227,7 +248,10 @@ impl CellView {
             standbys,
             lacks_standby,
             waits,
-            may_restart_all: view.may_restart_all(name),
+            may_restart_all: view.may_restart_all(name, None),
+            is_on_this_wire: wire.is_decided(),
+            wire_awaits: bars.cloned().collect(),
+            replaced_on: view.replaced(name).cloned().collect(),
             moving,
         }
     }

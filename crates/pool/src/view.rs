@@ -41,6 +41,10 @@ impl Holder<'_> {
         Place { host: self.host.name.clone(), generation: self.generation }
     }
 
+    pub fn answers(&self) -> bool {
+        self.running.is_some_and(|running| running.says.is_some())
+    }
+
     pub fn speaks_other_wire(&self) -> bool {
         self.running.is_some_and(|running| running.freshness == Freshness::OtherWire)
     }
@@ -89,15 +93,35 @@ impl<'a> View<'a> {
         self.is_given_up(&holder.host.name) && !holder.is_ready
     }
 
-    /// Each of the five that is not dead anyway answers, and is known to start again on the new wire version.
-    pub fn may_restart_all(&self, cell: &Name) -> bool {
-        let would_start = |holder: &Holder| {
-            self.report(&holder.host.name).is_some_and(|report| report.wire_version == wire::WIRE_VERSION)
-                && holder.running.is_some_and(|running| running.says.is_some() && running.fault.is_none())
+    /// The hosts whose replicas run, and are not known to speak the new wire version after a change. With a round,
+    /// only a check of that round will do. One that is down bars nothing, since it can only return on what is installed.
+    pub fn bars_to_new_wire(&self, cell: &Name, round: Option<u64>) -> Vec<&'a Name> {
+        let is_fit = |holder: &Holder| {
+            let agent = self.report(&holder.host.name).map(|report| report.wire_version);
+            let has_passed = |running: &Running| {
+                running.fault.is_none() && round.is_none_or(|round| running.passed_round == Some(round))
+            };
+            agent == Some(wire::WIRE_VERSION)
+                && holder.running.is_some_and(|running| running.speaks_own_wire() || has_passed(running))
         };
-        let slots = &self.cells[cell].slots;
-        slots.iter().all(|holder| would_start(holder) || self.needs_repair(holder))
-            && slots.iter().filter(|holder| would_start(holder)).count() >= quorum::MAJORITY
+        let runs = |holder: &Holder| holder.answers() || holder.is_ready;
+        let bars = self.cells[cell].slots.iter().filter(|holder| runs(holder) && !is_fit(holder));
+        bars.map(|holder| &holder.host.name).collect()
+    }
+
+    pub fn may_restart_all(&self, cell: &Name, round: Option<u64>) -> bool {
+        self.cells[cell].slots.iter().filter(|holder| holder.answers()).count() >= quorum::MAJORITY
+            && self.bars_to_new_wire(cell, round).is_empty()
+    }
+
+    /// The hosts that still run a replica of that cell whose successor has been accepted.
+    pub fn replaced(&self, cell: &Name) -> impl Iterator<Item = &'a Name> {
+        let is_replaced = move |running: &Running| {
+            self.cells[cell].slots.get(running.slot).is_some_and(|at| running.generation < at.generation)
+        };
+        self.layout.hosts.iter().map(|host| &host.name).filter(move |host| {
+            self.report(host).and_then(|report| report.replicas.get(cell)).is_some_and(is_replaced)
+        })
     }
 
     pub fn takes_replicas(&self, host: &Name) -> bool {

@@ -59,9 +59,11 @@ pub enum Unfit {
     Marks { place: String, cause: marks::Error },
 }
 
-/// Also writes beside the durable witness and beside the marks. The replica may be running meanwhile.
-pub fn check_host(config: &ReplicaConfig) -> Result<(), Unfit> {
-    marks::require_chosen(&config.cluster, &config.bundle)?;
+/// Also writes beside the durable witness, and beside the marks if it tries those. The replica may be running meanwhile.
+pub fn check_host(config: &ReplicaConfig, tries_marks: bool) -> Result<(), Unfit> {
+    if tries_marks {
+        marks::require_chosen(&config.cluster, &config.bundle)?;
+    }
     check_places(config)?;
     match store::doubt_about_place(&store_config(config)) {
         Some(doubt) if store::holds_a_store(&config.data) => warn!("{doubt}"),
@@ -69,7 +71,9 @@ pub fn check_host(config: &ReplicaConfig) -> Result<(), Unfit> {
         None => {}
     }
     store::require_writable(&config.durable_witness)?;
-    let Some(marks) = MarkStore::of(&config.cluster, &config.bundle) else { return Ok(()) };
+    let Some(marks) = MarkStore::of(&config.cluster, &config.bundle).filter(|_| tries_marks) else {
+        return Ok(());
+    };
     let proven = marks.prove(&format!("check-{}-{}", config.identity.cluster, config.index));
     proven.map_err(|cause| Unfit::Marks { place: marks.place().to_string(), cause })
 }

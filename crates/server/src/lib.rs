@@ -26,6 +26,9 @@ pub struct Args {
     /// With --check, also fail unless this program speaks that wire version
     #[arg(long, value_name = "N", requires = "check")]
     wire_version: Option<u8>,
+    /// With --check, leave out the marks, which no start needs
+    #[arg(long, requires = "check")]
+    skip_marks: bool,
 }
 
 /// A core dump would hold keys. The limit on its size does not bind a handler that takes it through a pipe, as
@@ -42,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.check {
         let own = wire::WIRE_VERSION;
         anyhow::ensure!(args.wire_version.is_none_or(|it| it == own), "this program speaks wire {own}");
-        replica::check_host(&config)?;
+        replica::check_host(&config, !args.skip_marks)?;
         tracing::info!(durable_witness = %config.durable_witness.display(), "the bundle and the folders are fit");
         return Ok(());
     }
@@ -61,6 +64,7 @@ mod tests {
                 cluster_file: None,
                 check: false,
                 wire_version: None,
+                skip_marks: false,
             })
             .is_err()
         );

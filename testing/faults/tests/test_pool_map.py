@@ -108,3 +108,12 @@ def test_another_placer_takes_over_and_repairs(cleanup: ExitStack) -> None:
     until(lambda: pool.loads(1, 5) == [0, 1], "the repair")
     pool.settle()
     pool.judge()
+
+
+def test_reports_whose_leases_etcd_has_renewed_pass_for_no_life(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup).start(hosts=5, cells=1)
+    for command in (("status", "--wait", "1"), ("upgrade", "--wait", "1"), ("status",)):
+        pool.end("etcd0", "placer0", *(f"host{host}" for host in range(5)))
+        pool.start_etcd()
+        until(lambda: pool.command("pool", "pause", "--cancel").returncode == 0, "etcd")
+        require(pool.command("pool", *command).returncode != 0, f"{command} succeeds, and nothing runs")

@@ -59,3 +59,32 @@ def test_an_upgrade_raises_the_budget_of_a_full_cell(cleanup: ExitStack) -> None
     require(upgrade.returncode == 0, upgrade.stderr)
     draft = channel.joint_step(4_100_000)
     require(within(PATIENCE, lambda: channel.save(draft)), "updates are still refused")
+
+
+def test_an_upgrade_needs_the_marks_only_if_it_moves_them(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup)
+    pool.create([pool.host_table(host) for host in range(5)], cells=1)
+    share, path = pool.folder / "share", pool.folder / "path"
+    share.mkdir()
+    path.symlink_to(share)
+    edit(pool, "[settings]\n", f'[settings]\nmarks = "{path}/marks"\n')
+    pool.boot(5)
+    pool.must("pool", "bootstrap", "--wait", WAIT)
+    pool.settle()
+    path.unlink()
+    path.touch()
+    edit(pool, "workers = 2", "workers = 1")
+    require_outdated(pool)
+    upgrade = pool.command("pool", "upgrade", "--wait", WAIT)
+    require(upgrade.returncode == 0, upgrade.stderr)
+
+    before = pool.slots("pid")
+    edit(pool, f"{path}/marks", f"{path}/others")
+    require_outdated(pool)
+    until(
+        lambda: (
+            pool.command("pool", "upgrade", "--wait", "1") and any(fault for (fault,) in pool.slots("fault"))
+        ),
+        "a check",
+    )
+    require(pool.slots("pid") == before, "a replica has moved to marks that it cannot reach")

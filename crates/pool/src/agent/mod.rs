@@ -3,6 +3,7 @@
 //! The map can only add a replica. One ends when it says so itself, so a wrong map stops none and deletes none.
 
 mod cgroup;
+mod check;
 mod identity;
 mod process;
 mod replica;
@@ -27,10 +28,11 @@ use wire::{EXIT_REFUSED, EXIT_SUPERSEDED, REPLICAS};
 
 pub use self::replica::Id;
 use self::{
+    check::Verdict,
     process::Process,
     replica::{Replica, Site, Stage},
 };
-use crate::{CellMap, Etcd, Freshness, Layout, Map, Name, Reason, Report, Running, Work};
+use crate::{CellMap, Etcd, Freshness, Layout, Map, Name, Reason, Report, Running, Wire, Work};
 
 const TURN_EVERY: Duration = Duration::from_millis(300);
 /// For a placer to be elected and withdraw the repairs that etcd has kept through an outage.
@@ -163,11 +165,12 @@ impl Agent {
                 && moving.reason != Reason::Repair
                 && moving.to.generation > replica.id.generation);
             complain(&replica, replica.set_draining(is_leaving));
-            if self.other_wire.contains(&replica.id) {
-                complain(&replica, process.check_ahead(&replica).await);
-            }
-            let due = async || due_for_restart(&self.http, &replica, map).await;
-            complain(&replica, process.restart_if(&replica, due).await);
+            process.checks.reap(&replica);
+            let restarted = match self.other_wire.contains(&replica.id) {
+                true => change_wire(&self.http, &replica, process, map).await,
+                false => restart_if_due(&self.http, &replica, process, map).await,
+            };
+            complain(&replica, restarted);
         }
     }
 
@@ -181,13 +184,14 @@ impl Agent {
             let pid = pid.or_else(|| process::pid(&replica, says.as_ref()));
             let is_foreign = says.as_ref().is_some_and(process::speaks_other_wire);
             let freshness = if is_foreign { Freshness::OtherWire } else { freshness };
-            let fault =
-                self.processes.get(&replica.id).and_then(|process| process.fault(&replica, freshness));
+            let tended = self.processes.get(&replica.id);
+            let fault = tended.and_then(|process| process.fault(&replica, freshness));
+            let passed_round = tended.and_then(|process| process.checks.verdict(&replica)?.passed_round());
             // Another release's word is about its own next start, which will not come.
             let obstacle = says.as_ref().filter(|_| !is_foreign).and_then(|says| says.start_obstacle.clone());
             let fault = self.site.fault.clone().or(fault).or(obstacle);
             let Id { cell, slot, generation } = replica.id;
-            (cell, Running { slot, generation, pid, freshness, fault, siblings, says })
+            (cell, Running { slot, generation, pid, freshness, fault, passed_round, siblings, says })
         });
         Some(Report {
             beat: 0,
@@ -237,8 +241,40 @@ fn keep_running(replica: &Replica, process: &mut Process, cgroup: Option<&Path>)
     started.zip(cgroup).map_or(Ok(()), |(pid, parent)| cgroup::enter(parent, &replica.id, pid))
 }
 
-/// The map alone is never a reason: something must have changed on this host, and the replica must be spare. But one
-/// that speaks another wire version can only restart with its whole cell.
+/// One on another wire version is checked ahead. After the placer's decision no check can keep it, since its peers
+/// stop too.
+async fn change_wire(
+    http: &reqwest::Client,
+    replica: &Replica<'_>,
+    process: &mut Process,
+    map: &Map,
+) -> Result<()> {
+    let wire = map.cells.get(&replica.id.cell).map_or(Wire::Undecided, |mapped| mapped.wire);
+    if wire == (Wire::Decided { version: wire::WIRE_VERSION })
+        && let Some(says) = ask_own(http, replica).await.filter(process::speaks_older_wire)
+    {
+        return process.restart(replica, &says);
+    }
+    restart_if_due(http, replica, process, map).await?;
+    let has_passed = process.checks.verdict(replica).is_some_and(|verdict| verdict.has_passed);
+    if wire.round().is_some() || !has_passed { process.checks.renew(replica, wire.round()) } else { Ok(()) }
+}
+
+/// Stops it only if what is installed now would start.
+async fn restart_if_due(
+    http: &reqwest::Client,
+    replica: &Replica<'_>,
+    process: &mut Process,
+    map: &Map,
+) -> Result<()> {
+    let Some(says) = due_for_restart(http, replica, map).await else { return Ok(()) };
+    match process.checks.verdict(replica).is_some_and(Verdict::is_fresh_pass) {
+        true => process.restart(replica, &says),
+        false => process.checks.renew(replica, None),
+    }
+}
+
+/// The map alone is never a reason: something must have changed on this host, and the replica must be spare.
 async fn due_for_restart(http: &reqwest::Client, replica: &Replica<'_>, map: &Map) -> Option<SlotReport> {
     let mapped = map.cells.get(&replica.id.cell)?;
     if mapped.slots[replica.id.slot].generation > replica.id.generation {
@@ -247,7 +283,6 @@ async fn due_for_restart(http: &reqwest::Client, replica: &Replica<'_>, map: &Ma
         return says.ready.is_empty().then_some(says);
     }
     match *mapped.work.as_ref()? {
-        Work::RestartAll => ask_own(http, replica).await.filter(process::speaks_other_wire),
         Work::Restart { slot }
             if slot == replica.id.slot && process::freshness(replica).0 != Freshness::Current =>
         {

@@ -10,20 +10,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use quorum::SlotReport;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tracing::info;
 use wire::{CLUSTER_FILE, SIBLINGS_FILE, WIRE_VERSION};
 
-use super::Replica;
+use super::{Replica, check::Checks};
 use crate::{Freshness, put};
 
 const LOCK: &str = "lock";
 const PID: &str = "pid";
 const STARTED_WITH: &str = "started-with";
-const CHECK_WITHIN: Duration = Duration::from_secs(10);
 const RESTART_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -31,20 +30,7 @@ pub(super) struct Process {
     /// `None` also if an earlier agent started it. One that was superseded says so again at its next start.
     child: Option<Child>,
     last_restart: Option<Instant>,
-    check: Check,
-}
-
-/// How the installed program's `--check` last ended.
-#[derive(Default)]
-enum Check {
-    #[default]
-    NotRun,
-    Passed {
-        build: String,
-    },
-    Failed {
-        at: Instant,
-    },
+    pub checks: Checks,
 }
 
 impl Process {
@@ -72,67 +58,31 @@ impl Process {
             .insert(child.with_context(|| format!("cannot start {:?}", command.get_program()))?)
             .id();
         info!(replica = %replica.id, pid, "started");
-        self.check = Check::NotRun;
+        self.checks = Checks::default();
         put(&run.join(STARTED_WITH), &inputs)?;
         put(&run.join(PID), &pid.to_string()).map(|_| Some(pid))
     }
 
-    /// Stops it, if what is installed now would start. `due` gives what the replica says, if it is to restart.
-    pub async fn restart_if(
-        &mut self,
-        replica: &Replica<'_>,
-        due: impl AsyncFn() -> Option<SlotReport>,
-    ) -> Result<()> {
-        if due().await.is_none() || self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
+    /// Stops the process that has said this. The next turn starts what is installed.
+    pub fn restart(&mut self, replica: &Replica, says: &SlotReport) -> Result<()> {
+        if self.last_restart.is_some_and(|at| at.elapsed() < RESTART_EVERY) {
             return Ok(());
         }
-        let checked = self.check(replica).await;
         self.last_restart = Some(Instant::now());
-        checked.context("it is not restarted")?;
-        // A peer may have stopped during the check.
-        let Some(says) = due().await else { return Ok(()) };
-        let pid = self.child.as_ref().map(Child::id).or_else(|| pid(replica, Some(&says)));
+        let pid = self.child.as_ref().map(Child::id).or_else(|| pid(replica, Some(says)));
         let pid = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
         info!(replica = %replica.id, "restarting");
         Ok(kill_process(pid.context("its process is unknown, so stop it by hand")?, Signal::TERM)?)
     }
 
-    /// Five that restart together must all be known to start again before the first one stops.
-    pub async fn check_ahead(&mut self, replica: &Replica<'_>) -> Result<()> {
-        match &self.check {
-            Check::Failed { at } if at.elapsed() < RESTART_EVERY => Ok(()),
-            _ if self.has_passed(replica) => Ok(()),
-            _ => self.check(replica).await,
-        }
-    }
-
-    async fn check(&mut self, replica: &Replica<'_>) -> Result<()> {
-        wire::create_private_folder(&replica.run_folder())?;
-        let build = Inputs::of(replica)?.build;
-        let mut check =
-            tokio::process::Command::from(command(replica, &replica.run_folder().join("next.toml"))?);
-        check.args(["--wire-version", &WIRE_VERSION.to_string(), "--check"]);
-        let checked = check.stdin(Stdio::null()).kill_on_drop(true).status();
-        let checked = tokio::time::timeout(CHECK_WITHIN, checked).await;
-        let has_passed = matches!(checked, Ok(Ok(status)) if status.success());
-        self.check = if has_passed { Check::Passed { build } } else { Check::Failed { at: Instant::now() } };
-        ensure!(has_passed, "--check fails");
-        Ok(())
-    }
-
-    fn has_passed(&self, replica: &Replica) -> bool {
-        matches!((&self.check, Inputs::of(replica)), (Check::Passed { build }, Ok(now)) if *build == now.build)
-    }
-
     /// What is known to stand in the way of its next start.
     pub fn fault(&self, replica: &Replica, freshness: Freshness) -> Option<String> {
-        match (Inputs::of(replica), &self.check, freshness) {
+        let has_passed = self.checks.verdict(replica).map(|verdict| verdict.has_passed);
+        match (Inputs::of(replica), has_passed, freshness) {
             (Err(cause), ..) => Some(format!("{cause:#}")),
             (_, _, Freshness::Current) => None,
-            (_, Check::Failed { .. }, _) => Some("--check fails, and its log says why".to_owned()),
-            (_, _, Freshness::OtherWire) if !self.has_passed(replica) => {
-                Some("the installed program has yet to be checked".to_owned())
-            }
+            (_, Some(false), _) => Some("--check fails, and its log says why".to_owned()),
+            (_, None, Freshness::OtherWire) => Some("the installed program has yet to be checked".to_owned()),
             _ => None,
         }
     }
@@ -159,6 +109,15 @@ pub(super) fn speaks_other_wire(says: &SlotReport) -> bool {
     says.process.is_none_or(|process| process.wire_version != WIRE_VERSION)
 }
 
+pub(super) fn speaks_older_wire(says: &SlotReport) -> bool {
+    says.process.is_none_or(|process| process.wire_version < WIRE_VERSION)
+}
+
+/// Names what a start would run now.
+pub(super) fn build(replica: &Replica) -> Result<String> {
+    Ok(Inputs::of(replica)?.build)
+}
+
 /// With the number of siblings that it knows.
 pub(super) fn freshness(replica: &Replica) -> (Freshness, usize) {
     let then = Inputs::at_start(replica);
@@ -174,7 +133,7 @@ pub(super) fn has_new_candidates(replica: &Replica) -> bool {
     Inputs::of(replica).is_ok_and(|now| now.candidates > Inputs::at_start(replica).candidates)
 }
 
-fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
+pub(super) fn command(replica: &Replica, cluster_file: &Path) -> Result<Command> {
     replica.cluster_file()?.save(cluster_file)?;
     let host = &replica.site.host;
     let mut command = Command::new(&host.command[0]);

@@ -14,9 +14,14 @@ use crate::{Folder, LAYOUT_FILE, Move, Place, layout::NAME_FILE};
 
 /// Above the kernel's limit, so that it is nobody's.
 const PID: u32 = 1 << 23;
-/// It ends with the test, and passes its check unless the test's folder has a file `unfit`.
-const SERVER: &str =
-    "case $* in *--check) [ ! -e $0/unfit ];; *) while [ -d $0 ]; do sleep 0.05; done;; esac";
+/// It ends with the test. Files in the test's folder make its check fail: `unfit`, or `no-bucket` unless the marks are
+/// left out. Its check hangs while there is a file `slow`.
+const SERVER: &str = "case $* in \
+    *--check) while [ -e $0/slow ]; do sleep 0.05; done; [ ! -e $0/unfit ] || exit; \
+        case $* in *--skip-marks*) ;; *) [ ! -e $0/no-bucket ];; esac;; \
+    *) while [ -d $0 ]; do sleep 0.05; done;; esac";
+const DECIDED: Wire = Wire::Decided { version: wire::WIRE_VERSION };
+const OLD_WIRE: u8 = wire::WIRE_VERSION - 1;
 
 /// The agent of host0, which runs slot 0 of the only cell.
 struct Scene {
@@ -43,7 +48,11 @@ impl Scene {
         };
         let layout = json!({
             "version": 1,
-            "settings": {"network": "regtest", "sweep_address": "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"},
+            "settings": {
+                "network": "regtest",
+                "sweep_address": "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080",
+                "marks": dir.path().join("marks"),
+            },
             "slot": zones.map(|zone| json!({"zone": zone, "chain": {"url": "http://127.0.0.1:18443"}})),
             "control": [{"address": "127.0.0.1"}],
             "host": Vec::from_iter((0..REPLICAS).map(host)),
@@ -83,7 +92,7 @@ impl Scene {
             tenancy: Tenancy::Holding,
             is_trusted: true,
             is_draining: false,
-            ready: Vec::new(),
+            ready: (0..REPLICAS as u8).collect(),
             placements: Default::default(),
             channels_trusted: 0,
             channels: 0,
@@ -108,7 +117,43 @@ impl Scene {
     }
 
     async fn turn(&mut self) -> Running {
-        self.agent.turn(&Map::default()).await.unwrap().replicas.into_values().next().expect("a replica")
+        self.turn_with(&Map::default()).await
+    }
+
+    async fn turn_with(&mut self, map: &Map) -> Running {
+        self.agent.turn(map).await.unwrap().replicas.into_values().next().expect("a replica")
+    }
+
+    async fn turn_until(&mut self, map: &Map, holds: impl Fn(&Running) -> bool) -> Running {
+        let turns = async {
+            loop {
+                match self.turn_with(map).await {
+                    running if holds(&running) => return running,
+                    _ => sleep(Duration::from_millis(10)).await,
+                }
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), turns).await.expect("the report")
+    }
+
+    /// The cell is where it began, with that change.
+    fn map(&self, change: impl FnOnce(&mut CellMap)) -> Map {
+        let slots = self.folder.layout().cells[0].first.clone().map(|host| Place { host, generation: 0 });
+        let mut cell =
+            CellMap { slots, work: None, waits: None, drops_old_stores: false, wire: Wire::Undecided };
+        change(&mut cell);
+        Map { cells: [("cell0".parse().unwrap(), cell)].into(), ..Map::default() }
+    }
+
+    fn set(&self, file: &str) {
+        fs::write(self.dir.path().join(file), "").unwrap();
+    }
+
+    fn edit_cluster_file(&self, edit: impl FnOnce(&mut wire::ClusterFile)) {
+        let path = self.replica().bundle().join(wire::CLUSTER_FILE);
+        let mut file = wire::ClusterFile::load(&path).unwrap();
+        edit(&mut file);
+        file.save(&path).unwrap();
     }
 }
 
@@ -205,9 +250,7 @@ async fn the_successor_of_a_spreading_move_awaits_a_drain_until_the_move_has_ano
     let to = Place { host: first[0].clone(), generation: 1 };
     for reason in [Reason::Spread, Reason::Repair] {
         let work = Some(Work::Move(Move { slot: 1, from: first[1].clone(), to: to.clone(), reason }));
-        let slots = first.clone().map(|host| Place { host, generation: 0 });
-        let cell = CellMap { slots, work, waits: None, drops_old_stores: false };
-        scene.agent.turn(&Map { cells: [("cell0".parse().unwrap(), cell)].into(), ..Map::default() }).await;
+        scene.agent.turn(&scene.map(|cell| cell.work = work)).await;
         let store = scene.replica().cluster_file().unwrap().replicas[1].data.clone().unwrap();
         assert_eq!(store.join(wire::AWAIT_DRAIN_FILE).exists(), reason == Reason::Spread);
     }
@@ -226,11 +269,75 @@ async fn a_replica_on_another_wire_version_has_a_fault_until_the_installed_progr
     for (is_fit, fault) in [(true, None), (false, Some("--check fails, and its log says why"))] {
         let mut scene = Scene::new().await;
         if !is_fit {
-            fs::write(scene.dir.path().join("unfit"), "").unwrap();
+            scene.set("unfit");
         }
-        scene.answer(2, wire::WIRE_VERSION - 1, None).await;
+        scene.answer(usize::MAX, OLD_WIRE, None).await;
         assert!(scene.turn().await.fault.unwrap().contains("yet to be checked"));
-        let running = scene.turn().await;
-        assert_eq!((running.freshness, running.fault.as_deref()), (Freshness::OtherWire, fault));
+        let running = scene.turn_until(&Map::default(), |running| running.fault.as_deref() == fault).await;
+        assert_eq!(running.freshness, Freshness::OtherWire);
     }
+}
+
+#[tokio::test]
+async fn each_round_gets_a_check_of_its_own_and_none_stops_the_replica() {
+    let mut scene = Scene::new().await;
+    scene.answer(usize::MAX, OLD_WIRE, None).await;
+    let [first, second] = [1, 2].map(|round| scene.map(|cell| cell.wire = Wire::Checking { round }));
+    let pid = scene.turn().await.pid;
+    scene.turn_until(&first, |running| running.passed_round == Some(1)).await;
+    scene.set("unfit");
+    let failed = scene.turn_until(&second, |running| running.passed_round != Some(1)).await;
+    assert!(failed.passed_round.is_none() && failed.fault.is_some() && failed.pid == pid);
+}
+
+#[tokio::test]
+async fn after_the_decision_a_process_on_the_old_wire_stops_whatever_its_check_says() {
+    // Generation 1 has replaced it, in the second scene.
+    for generation in [0, 1] {
+        let mut scene = Scene::new().await;
+        scene.set("unfit");
+        scene.answer(usize::MAX, OLD_WIRE, None).await;
+        let pid = scene.turn().await.pid;
+        let map = scene.map(|cell| (cell.wire, cell.slots[0].generation) = (DECIDED, generation));
+        scene.turn_until(&map, |running| ![pid, Some(PID)].contains(&running.pid)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_last_decision_stops_no_process_of_a_later_release() {
+    let mut scene = Scene::new().await;
+    scene.set("unfit");
+    scene.answer(usize::MAX, wire::WIRE_VERSION + 1, None).await;
+    let (pid, map) = (scene.turn().await.pid, scene.map(|cell| cell.wire = DECIDED));
+    let has_failed = |running: &Running| running.fault.as_ref().is_some_and(|fault| fault.contains("fails"));
+    assert_eq!(scene.turn_until(&map, has_failed).await.pid, pid);
+}
+
+#[tokio::test]
+async fn a_restart_needs_the_bucket_only_if_that_is_new() {
+    for is_new in [false, true] {
+        let mut scene = Scene::new().await;
+        scene.set("no-bucket");
+        scene.answer(usize::MAX, wire::WIRE_VERSION, None).await;
+        let pid = scene.turn().await.pid;
+        scene.edit_cluster_file(|file| match is_new {
+            true => file.marks = Some("/elsewhere".parse().unwrap()),
+            false => file.replicas[1].zone.push('x'),
+        });
+        let map = scene.map(|cell| cell.work = Some(Work::Restart { slot: 0 }));
+        let after = scene.turn_until(&map, |running| running.pid != pid || running.fault.is_some()).await;
+        assert_eq!((after.pid == pid, after.fault.is_some()), (is_new, is_new));
+    }
+}
+
+#[tokio::test]
+async fn a_check_that_hangs_holds_up_no_turn() {
+    let mut scene = Scene::new().await;
+    scene.set("slow");
+    scene.answer(usize::MAX, OLD_WIRE, None).await;
+    for _ in 0..3 {
+        assert!(scene.turn().await.fault.unwrap().contains("yet to be checked"));
+    }
+    fs::remove_file(scene.dir.path().join("slow")).unwrap();
+    scene.turn_until(&Map::default(), |running| running.fault.is_none()).await;
 }

@@ -93,8 +93,10 @@ fn log_changes(old: &Map, new: &Map) {
                 info!(replica = %format!("{cell}.{slot}.{}", to.generation), %from, to = %to.host, ?reason, "moving");
             }
             Some(Work::Restart { slot }) => info!(replica = %format!("{cell}.{slot}"), "restarting"),
-            Some(Work::RestartAll) => info!(%cell, "restarting all five"),
             None => {}
+        }
+        if new.has_decided(cell) && !old.has_decided(cell) {
+            info!(%cell, "its replicas are to speak wire version {}", wire::WIRE_VERSION);
         }
         if let Some(wait) =
             mapped.waits.filter(|wait| before.is_none_or(|before| before.waits != Some(*wait)))

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorum::Service;
+use quorum::{MAJORITY, Service};
 use wire::REPLICAS;
 
 use super::attempts::Attempts;
 use crate::{
-    CellMap, Freshness, Host, HostState, Map, Move, Name, Place, Reason, Upgrade, Wait, Work,
+    CellMap, Freshness, Host, HostState, Map, Move, Name, Place, Reason, Running, Upgrade, Wait, Wire, Work,
     seating::{Seating, Step},
     view::{Holder, View, zones_down},
 };
@@ -47,7 +47,10 @@ impl<'a> Plan<'a> {
         let cells = view.cells.iter().map(|(&name, cell)| {
             let slots = cell.slots.each_ref().map(Holder::place);
             let waits = cell.has_stranger.then_some(Wait::UnknownHost);
-            (name.clone(), CellMap { slots, work: None, waits, drops_old_stores: false })
+            (
+                name.clone(),
+                CellMap { slots, work: None, waits, drops_old_stores: false, wire: Wire::Undecided },
+            )
         });
         Self { view, attempts, map: Map { hosts: host_states(view), cells: cells.collect() }, seating }
     }
@@ -80,29 +83,40 @@ impl<'a> Plan<'a> {
         self.view.needs_repair(&self.view.cells[cell].slots[slot])
     }
 
-    /// Comes before any move, since no successor could join the old wire version. Once it has begun it goes on
-    /// whatever the orders, because half a cell serves nobody.
     fn change_wire(&mut self) {
-        for (&cell, standing) in &self.view.cells {
-            let is_granted = self.view.snapshot.upgrades.get(cell) == Some(&Upgrade::All)
-                && self.halt().is_none()
-                && self.view.may_restart_all(cell);
-            let has_begun = self.last_work(cell) == Some(&Work::RestartAll);
-            let may_be_left = |holder: &Holder| {
-                let is_unheard = holder.running.is_none_or(|running| running.says.is_none());
-                holder.speaks_other_wire()
-                    || (has_begun && is_unheard && !self.view.is_given_up(&holder.host.name))
-            };
-            if (is_granted || has_begun) && standing.slots.iter().any(may_be_left) {
-                self.cell(cell).work = Some(Work::RestartAll);
-            }
+        for &cell in self.view.cells.keys() {
+            self.cell(cell).wire = self.wire(cell);
+        }
+    }
+
+    /// A decision stands whatever the orders, because half a cell serves nobody.
+    fn wire(&self, cell: &Name) -> Wire {
+        let (snapshot, decided) = (self.view.snapshot, Wire::Decided { version: wire::WIRE_VERSION });
+        let last = snapshot.map.cells.get(cell).map_or(Wire::Undecided, |mapped| mapped.wire);
+        if last.is_decided() {
+            return last;
+        }
+        // So a lost map is made again. Fewer may only have crashed, and the others still serve.
+        let holders = self.view.cells[cell].slots.iter();
+        if holders.filter(|holder| holder.running.is_some_and(Running::speaks_own_wire)).count() >= MAJORITY {
+            return decided;
+        }
+        let Some(beat) = snapshot.upgrade_beat.filter(|_| self.halt().is_none()) else {
+            return Wire::Undecided;
+        };
+        let is_granted = snapshot.upgrades.get(cell) == Some(&Upgrade::All);
+        match last.round() {
+            Some(round) if is_granted && self.view.may_restart_all(cell, Some(round)) => decided,
+            // Also with no grant, since commands for two cells overwrite each other's.
+            Some(round) => Wire::Checking { round },
+            None if is_granted => Wire::Checking { round: beat },
+            None => Wire::Undecided,
         }
     }
 
     fn keep_unfinished_moves(&mut self) {
         for &cell in self.view.cells.keys() {
             if let Some(Work::Move(moving)) = self.last_work(cell)
-                && self.map.cells[cell].work.is_none()
                 && let Some(to) = self.target_if_unfinished(cell, moving)
             {
                 self.seating.take(Step { cell, slot: moving.slot, to });

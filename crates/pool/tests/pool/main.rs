@@ -4,4 +4,5 @@ mod folder;
 mod progress;
 mod properties;
 mod rules;
+mod wire_versions;
 mod world;

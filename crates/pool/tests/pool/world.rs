@@ -5,10 +5,10 @@ use std::{
     time::Duration,
 };
 
-use quorum::{Placement, SlotReport, Tenancy};
+use quorum::{Placement, ServerProcess, SlotReport, Tenancy};
 use quorumwatch_pool::{
     Cell, CellMap, Freshness, Host, HostState, Layout, Map, Move, Name, Overview, Pin, Place, Reason, Report,
-    Running, Snapshot, Work, placer::Placer, standbys,
+    Running, Snapshot, Wire, Work, placer::Placer, standbys,
 };
 use serde_json::json;
 
@@ -110,6 +110,8 @@ pub struct World {
     pub mute: BTreeSet<Name>,
     /// Their replicas run on, but none can start there, which leaves each successor behind.
     pub broken: BTreeMap<Name, BTreeMap<Name, Move>>,
+    /// Their last check has passed, and no later one ends.
+    pub slow_to_check: BTreeSet<Name>,
     /// They have no room for another store.
     pub cramped: BTreeSet<Name>,
     /// For how many seconds a live replica's successor copies.
@@ -166,6 +168,7 @@ impl World {
             down,
             mute,
             broken: BTreeMap::new(),
+            slow_to_check: BTreeSet::new(),
             cramped: BTreeSet::new(),
             copy_takes: 0,
             successors: BTreeMap::new(),
@@ -187,6 +190,17 @@ impl World {
 
     pub fn overview(&self) -> Overview {
         Overview::of(&self.layout, &self.etcd)
+    }
+
+    /// The agents and the placer are of a release with the next wire version, and no replica is.
+    pub fn install_new_wire(&mut self) {
+        self.cells.values_mut().flatten().for_each(|replica| replica.freshness = Freshness::OtherWire);
+        let wire = Wire::Decided { version: wire::WIRE_VERSION - 1 };
+        self.etcd.map.cells.values_mut().for_each(|cell| cell.wire = wire);
+    }
+
+    pub fn stop_upgrading(&mut self) {
+        (self.is_upgrading, self.etcd.upgrades, self.etcd.upgrade_beat) = Default::default();
     }
 
     pub fn restart_placer(&mut self) {
@@ -225,7 +239,8 @@ impl World {
             self.now += 1;
             self.report();
             if self.is_upgrading {
-                self.etcd.upgrades = self.overview().next_upgrades();
+                (self.etcd.upgrades, self.etcd.upgrade_beat) =
+                    (self.overview().next_upgrades(), Some(self.now));
             }
             if self.has_control {
                 let map = self.placer.decide(Duration::from_secs(self.now), &self.layout, &self.etcd);
@@ -305,6 +320,11 @@ impl World {
             freshness,
             fault: (self.broken.contains_key(&host.name) && freshness != Freshness::Current)
                 .then(|| "--check fails".to_owned()),
+            passed_round: (self.etcd.map.cells.get(&cell.name))
+                .and_then(|mapped| mapped.wire.round())
+                .filter(|_| {
+                    !self.broken.contains_key(&host.name) && !self.slow_to_check.contains(&host.name)
+                }),
             siblings: self.cells.len(),
             says: None,
         };
@@ -337,7 +357,10 @@ impl World {
             is_hung: ailment == Some(Ailment::Hung),
             is_lost: self.own_level(&replicas[slot]) == Level::Lost,
             copied: 0,
-            process: None,
+            process: Some(ServerProcess {
+                pid: 0,
+                wire_version: wire::WIRE_VERSION - u8::from(freshness == Freshness::OtherWire),
+            }),
         };
         if let Some(Successor { of, copied, .. }) = successor.filter(|_| holds.is_none()) {
             let (generation, is_full) = (of.to.generation, self.cramped.contains(&host.name));
@@ -356,9 +379,20 @@ impl World {
         for (cell, mapped) in &self.etcd.map.cells {
             let levels = self.levels(cell);
             let replicas = self.cells.get_mut(cell).unwrap();
+            if mapped.wire.is_decided() && last.cells.get(cell).is_some_and(|last| last.wire.is_decided()) {
+                let is_reached = |host: &Name| !self.down.contains(host) && !self.mute.contains(host);
+                for replica in replicas.iter_mut() {
+                    if replica.freshness == Freshness::OtherWire && is_reached(&replica.place.host) {
+                        (replica.ready_at, replica.freshness) = (self.now + RESTART, Freshness::Current);
+                    }
+                }
+            }
+            let is_on_new_wire =
+                replicas.iter().filter(|at| at.freshness != Freshness::OtherWire).count() >= 3;
             // A wrong map stands until a placer has heard the hosts.
             let is_possible = |Move { slot, to, .. }: &Move| {
-                replicas.get(*slot).is_some_and(|at| at.place.generation + 1 == to.generation)
+                is_on_new_wire
+                    && replicas.get(*slot).is_some_and(|at| at.place.generation + 1 == to.generation)
                     && replicas.iter().all(|at| at.place.host != to.host)
                     && self.layout.cell(cell).unwrap().hosts.contains(&to.host)
                     && self.layout.host(&to.host).unwrap().zone == self.layout.slots[*slot].zone
@@ -417,14 +451,6 @@ impl World {
                     (replica.ready_at, replica.freshness, replica.ailment) =
                         (self.now + RESTART, Freshness::Current, None);
                 }
-                Some(Work::RestartAll) => {
-                    let is_reached = |host: &Name| !self.down.contains(host) && !self.mute.contains(host);
-                    for replica in replicas.iter_mut() {
-                        if replica.freshness == Freshness::OtherWire && is_reached(&replica.place.host) {
-                            (replica.ready_at, replica.freshness) = (self.now + RESTART, Freshness::Current);
-                        }
-                    }
-                }
                 _ => {}
             }
         }
@@ -440,6 +466,9 @@ impl World {
             );
             self.judge_needs(cell, mapped);
             let before = self.etcd.map.cells.get(cell);
+            if mapped.wire.is_decided() && before.is_none_or(|before| !before.wire.is_decided()) {
+                self.judge_wire(cell);
+            }
             if let Some(work) = &mapped.work
                 && before.is_none_or(|before| before.work != mapped.work)
             {
@@ -449,6 +478,16 @@ impl World {
         }
         for host in &self.layout.hosts {
             assert!(self.load(&host.name) <= host.max_replicas.get().into(), "{} is overfull", host.name);
+        }
+    }
+
+    fn judge_wire(&self, cell: &Name) {
+        let old = Vec::from_iter(self.cells[cell].iter().filter(|at| at.freshness == Freshness::OtherWire));
+        if old.len() >= 3 {
+            assert!(self.is_upgrading && !self.etcd.orders.paused, "{cell} changes its wire version unasked");
+            let would_start =
+                |at: &&Replica| at.ailment.is_some() || !self.broken.contains_key(&at.place.host);
+            assert!(old.iter().all(would_start), "a replica of {cell} would not start");
         }
     }
 
@@ -518,12 +557,6 @@ impl World {
         }
         let Move { slot, from, to, reason } = match work {
             Work::Move(moving) => moving,
-            Work::RestartAll => {
-                return assert!(
-                    replicas.iter().all(|at| !self.broken.contains_key(&at.place.host)),
-                    "{work:?} would not start"
-                );
-            }
             Work::Restart { slot } => {
                 let is_ailing = self.have_ailed.contains(cell);
                 assert!(

@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use pool::{CELLS, Etcd, LAYOUT_FILE, Layout, Name, Overview, Pin};
+use pool::{CELLS, CellView, Etcd, LAYOUT_FILE, Layout, Name, Overview, Pin};
 use tokio::time::{Instant, sleep};
 
 use super::screen;
@@ -147,7 +147,7 @@ impl Pool {
     }
 
     pub async fn overview(&mut self) -> Result<Overview> {
-        Ok(Overview::of(&self.layout, &self.etcd.snapshot().await?))
+        Ok(Overview::of(&self.layout, &self.etcd.live_snapshot().await?))
     }
 
     /// For a pool that is known to run.
@@ -202,7 +202,7 @@ impl Pool {
 
     pub async fn status(&mut self, json: bool, wait: Option<u32>) -> Result<()> {
         // Just after a cell has accepted a successor, its replicas vouch for nobody.
-        let is_clear = |cell: &pool::CellView| cell.moving.is_none() || cell.ready >= quorum::MAJORITY;
+        let is_clear = |cell: &CellView| cell.moving.is_none() || cell.ready >= quorum::MAJORITY;
         let overview = match wait {
             Some(seconds) => self.watch(seconds, |overview| overview.settled).await,
             None => match self.overview().await {
@@ -241,8 +241,7 @@ impl Pool {
                 self.layout.host(host)?.zone == zone,
                 "slot {slot} stays in zone {zone}, and {host} is not in it"
             );
-            let is_fit =
-                |seen: &pool::CellView| seen.slots[slot].host == *host || seen.standbys.contains(host);
+            let is_fit = |seen: &CellView| seen.slots[slot].host == *host || seen.standbys.contains(host);
             ensure!(
                 self.watch(CONTROL_WITHIN_S, |_| true)
                     .await?
@@ -268,10 +267,37 @@ impl Pool {
         Ok(())
     }
 
-    /// It goes on only while this command runs.
+    /// It goes on only while this command runs, but for a change of wire version that has been decided.
     async fn upgrade(&mut self, only: Option<Name>, wait: u32) -> Result<()> {
         only.as_ref().map(|cell| self.layout.cell(cell)).transpose()?;
-        sleep(NOTICE_WITHIN).await;
+        let (before, ()) = tokio::join!(self.watch(CONTROL_WITHIN_S, |_| true), sleep(NOTICE_WITHIN));
+        let old =
+            Vec::from_iter(before?.cells.into_iter().filter(CellView::awaits_new_wire).map(|at| at.name));
+        let Err(cause) = self.grant_restarts(only, wait).await else { return Ok(()) };
+        // In this order, no decision can follow the last look.
+        let withdraw = async |pool: &mut Self| {
+            pool.etcd.withdraw_upgrades().await?;
+            pool.overview().await
+        };
+        let changed = match self.insist(CONTROL_WITHIN_S, withdraw, |_| true).await {
+            Ok(after) => {
+                after.cells.into_iter().filter(|cell| cell.is_on_this_wire && old.contains(&cell.name))
+            }
+            Err(_) if old.is_empty() => return Err(cause),
+            Err(_) => {
+                bail!("{cause:#}. A cell's wire version may have changed, which `pool status` will show")
+            }
+        };
+        match &Vec::from_iter(changed.map(|cell| cell.name))[..] {
+            [] => Err(cause),
+            cells => bail!(
+                "{cause:#}. The wire version has changed for good in {}, so upgrade the nodes there",
+                named("cell", cells)
+            ),
+        }
+    }
+
+    async fn grant_restarts(&mut self, only: Option<Name>, wait: u32) -> Result<()> {
         let (mut left, mut progress_at) = (0, Instant::now());
         loop {
             let grant = async |pool: &mut Self| {
@@ -297,7 +323,12 @@ impl Pool {
                 slots().filter(|slot| slot.outdated || slot.pid.is_some() && slot.siblings < cells).count();
             let all_report =
                 overview.hosts.iter().all(|host| overview.hears(&host.name) || host.replicas == 0);
-            if outdated == 0 && all_report && slots().all(|slot| slot.ready && slot.fault.is_none()) {
+            let has_leftover = overview.cells.iter().any(|cell| cell.has_leftover(&overview.hosts));
+            if outdated == 0
+                && all_report
+                && !has_leftover
+                && slots().all(|slot| slot.ready && slot.fault.is_none())
+            {
                 let whose = only.map(|cell| format!(" of {cell}")).unwrap_or_default();
                 return Ok(say!("Every replica{whose} runs what is installed on its host.").map(drop)?);
             }
@@ -305,10 +336,14 @@ impl Pool {
                 progress_at = Instant::now();
                 say!("{} to restart.", count(left as u64, "replica"))?;
             }
-            ensure!(
-                progress_at.elapsed().as_secs() < wait.into(),
-                "the upgrade has stalled, and is stopped. `quorumwatch pool status` and the agents' logs say why"
-            );
+            if progress_at.elapsed().as_secs() >= wait.into() {
+                for line in overview.cells.iter().filter_map(screen::old_wire) {
+                    say!("{line}")?;
+                }
+                bail!(
+                    "the upgrade has stalled, and is stopped. `quorumwatch pool status` and the agents' logs say why"
+                );
+            }
             sleep(ASK_EVERY).await;
         }
     }

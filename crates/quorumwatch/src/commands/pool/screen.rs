@@ -106,5 +106,22 @@ fn warnings(pool: &Overview) -> Vec<String> {
             ))
         })
     });
-    lines.into_iter().chain(waiting).chain(faults).collect()
+    let replaced = pool.cells.iter().filter(|cell| !cell.replaced_on.is_empty()).map(|cell| {
+        let hosts = named("host", &cell.replaced_on);
+        format!("A replaced replica of {} still runs on {hosts}, and bars a move there.", cell.name)
+    });
+    let old = pool.cells.iter().filter_map(old_wire);
+    lines.into_iter().chain(old).chain(waiting).chain(replaced).chain(faults).collect()
+}
+
+/// What a cell lacks for the new wire version, if it awaits that.
+pub fn old_wire(cell: &CellView) -> Option<String> {
+    let bar = match &cell.wire_awaits[..] {
+        [] if cell.may_restart_all => String::new(),
+        [] => " That needs three of its replicas to answer.".to_owned(),
+        hosts => format!(" That needs this release's agent and a passed check on {}.", named("host", hosts)),
+    };
+    let name = &cell.name;
+    cell.awaits_new_wire()
+        .then(|| format!("No move of {name} can end before `pool upgrade` changes its wire version.{bar}"))
 }
