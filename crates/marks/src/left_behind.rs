@@ -4,7 +4,7 @@
 
 use std::{
     fs,
-    path::{self, Path, PathBuf},
+    path::{Path, PathBuf},
 };
 
 use wire::{ConfigError, Marks, ReplicaConfig};
@@ -21,35 +21,33 @@ pub struct LeftBehind {
     pub note: PathBuf,
 }
 
-fn written(place: &Marks) -> String {
-    match place {
-        Marks::Folder(folder) => path::absolute(folder).as_ref().unwrap_or(folder).display().to_string(),
-        _ => place.to_string(),
-    }
-}
-
-fn note_of(config: &ReplicaConfig, place: &Marks) -> PathBuf {
-    config.data.join(format!("{NOTE}{}", &blake3::hash(written(place).as_bytes()).to_hex()[..16]))
-}
-
 impl MarkStore {
     /// Before the first put of that object.
     pub fn note_use(&self, config: &ReplicaConfig, name: &str) -> std::result::Result<(), ConfigError> {
-        let (note, text) = (note_of(config, &self.place), format!("{}\n{name}\n", written(&self.place)));
-        match wire::read_text(&note) {
-            Ok(noted) if noted == text => Ok(()),
-            _ => wire::write_private(&note, &text),
+        let place = self.place.to_string();
+        let note = config.data.join(format!("{NOTE}{}", &blake3::hash(place.as_bytes()).to_hex()[..16]));
+        let text = format!("{place}\n{name}\n");
+        if !wire::read_text(&note).is_ok_and(|noted| noted == text) {
+            wire::write_private(&note, &text)?;
         }
+        // Release 0.7.0 noted the setting as it was written, which another environment would take elsewhere.
+        let doubles =
+            LeftBehind::noted(config).filter(|other| *other.place() == self.place && other.note != note);
+        doubles.for_each(|double| _ = fs::remove_file(double.note));
+        Ok(())
     }
 }
 
 impl LeftBehind {
     pub fn all(config: &ReplicaConfig) -> Vec<Self> {
-        let current = config.cluster.marks_in(&config.bundle).map(|place| note_of(config, &place));
+        let current = MarkStore::of(&config.cluster, &config.bundle).map(|store| store.place);
+        Self::noted(config).filter(|mark| Some(mark.place()) != current.as_ref()).collect()
+    }
+
+    fn noted(config: &ReplicaConfig) -> impl Iterator<Item = Self> {
         let files = fs::read_dir(&config.data).into_iter().flatten().flatten();
         let notes = files.filter(|file| file.file_name().to_string_lossy().starts_with(NOTE));
-        let others = notes.map(|file| file.path()).filter(|note| Some(note) != current.as_ref());
-        others.filter_map(|note| Self::read(config, &note)).collect()
+        notes.filter_map(|file| Self::read(config, &file.path()))
     }
 
     fn read(config: &ReplicaConfig, note: &Path) -> Option<Self> {

@@ -8,6 +8,7 @@ mod bucket;
 mod folder;
 mod keys;
 mod left_behind;
+mod place;
 mod shelf;
 
 use std::{
@@ -22,11 +23,14 @@ use bitcoin::Network;
 use parking_lot::Mutex;
 use wire::{ClusterFile, Marks};
 
+pub use crate::{bucket::Answer, left_behind::LeftBehind, place::BadVariable, shelf::Shelf};
 use crate::{bucket::Bucket, folder::Folder, keys::KeysFile};
-pub use crate::{left_behind::LeftBehind, shelf::Shelf};
 
 /// Short enough for a second try before a mark lapses.
 const TIME_LIMIT: Duration = Duration::from_secs(4);
+/// Some servers take only one write a second to an object.
+const CHECK_AGAIN_AFTER: Duration = Duration::from_millis(1_100);
+const CHECK_TRIES: usize = 3;
 /// Far more than any mark. A stranger's object may be of any size.
 const MOST_BYTES: u64 = 1 << 16;
 
@@ -39,6 +43,8 @@ pub enum Error {
         "these keys can write the cluster's marks, so a thief of this host could hide a rollback; give it keys for `backup` alone"
     )]
     KeysReachMarks,
+    #[error("the server answered {0}")]
+    Answered(Answer),
     #[error("{0}")]
     Bucket(String),
     #[error("cannot use {}: {cause}", path.display())]
@@ -53,8 +59,8 @@ pub enum Error {
         "the bucket in `marks` is on a replica's own machine, so an image of that would take the marks along"
     )]
     OwnBucket,
-    #[error("{0} must be {1}")]
-    Variable(&'static str, &'static str),
+    #[error(transparent)]
+    Variable(#[from] BadVariable),
     #[error(
         "on mainnet the cluster file needs `marks`: a bucket's URL, so that a blackout ends by itself and a \
          rollback is refused, or \"operator\", so that each blackout waits for `quorumwatch attest`"
@@ -98,8 +104,10 @@ pub struct MarkStore {
 
 /// Refuses a file for mainnet that names neither memory outside this machine nor the operator.
 pub fn require_chosen(cluster: &ClusterFile, bundle: &Path) -> Result<()> {
-    match cluster.marks_in(bundle) {
-        _ if cluster.network != Network::Bitcoin => Ok(()),
+    if cluster.network != Network::Bitcoin {
+        return Ok(());
+    }
+    match place::of_marks(cluster, bundle)? {
         None => Err(Error::Unchosen),
         Some(Marks::Folder(path)) => folder::require_shared(&path),
         Some(Marks::Bucket(url)) if cluster.hosts_bucket(&url) => Err(Error::OwnBucket),
@@ -110,10 +118,11 @@ pub fn require_chosen(cluster: &ClusterFile, bundle: &Path) -> Result<()> {
 impl MarkStore {
     /// `None` if the operator is the only memory. It touches neither the network nor a disk.
     pub fn of(cluster: &ClusterFile, bundle: &Path) -> Option<Self> {
-        let place = cluster.marks_in(bundle)?;
+        // With a bad variable, each call says so.
+        let place = place::of_marks(cluster, bundle).unwrap_or_else(|_| cluster.marks_in(bundle))?;
         let backend: Arc<Mutex<dyn Backend>> = match place.clone() {
             Marks::Operator => return None,
-            Marks::Bucket(url) => Arc::new(Mutex::new(Bucket::new(url, KeysFile::of(cluster, bundle)))),
+            Marks::Bucket(url) => Arc::new(Mutex::new(Bucket::new(&url, KeysFile::of(cluster, bundle)))),
             Marks::Folder(path) => {
                 Arc::new(Mutex::new(Folder { path, must_be_shared: cluster.network == Network::Bitcoin }))
             }
@@ -121,6 +130,7 @@ impl MarkStore {
         Some(Self { place, backend })
     }
 
+    /// With what the environment adds to the setting.
     pub fn place(&self) -> &Marks {
         &self.place
     }
@@ -140,18 +150,25 @@ impl MarkStore {
     /// need no right to delete.
     pub fn prove(&self, name: &str) -> Result<()> {
         let [first, second, stale] = rand::random::<[[u8; 16]; 3]>();
-        let land = |over: Option<&Version>, bytes: &[u8]| {
-            self.swap(name, over, bytes)?.ok_or(Error::Unfit("refused a put whose condition held"))
+        let get = || patiently(|| self.get(name));
+        let swap = |over: Option<&Version>, bytes: &[u8]| patiently(|| self.swap(name, over, bytes));
+        let land = |over: Option<&Version>, bytes: &[u8]| match swap(over, bytes)? {
+            Some(version) => Ok(version),
+            // An earlier try may have landed.
+            None => get()?
+                .filter(|found| found.bytes == bytes)
+                .map(|found| found.version)
+                .ok_or(Error::Unfit("refused a put whose condition held")),
         };
-        let old = land(self.get(name)?.map(|found| found.version).as_ref(), &first)?;
+        let old = land(get()?.map(|found| found.version).as_ref(), &first)?;
         let version = land(Some(&old), &second)?;
-        if self.swap(name, Some(&old), &stale)?.is_some() {
+        if swap(Some(&old), &stale)?.is_some() {
             return Err(Error::Unfit("took a stale put"));
         }
-        if self.swap(name, None, &stale)?.is_some() {
+        if swap(None, &stale)?.is_some() {
             return Err(Error::Unfit("took a put that was only to create an object, over one that exists"));
         }
-        match self.get(name)? == Some(Object { bytes: second.into(), version }) {
+        match get()? == Some(Object { bytes: second.into(), version }) {
             true => Ok(()),
             false => Err(Error::Unfit("did not give back the last put")),
         }
@@ -170,4 +187,14 @@ impl MarkStore {
         });
         told.recv_timeout(TIME_LIMIT + TIME_LIMIT / 8).unwrap_or(Err(Error::Slow(TIME_LIMIT)))
     }
+}
+
+fn patiently<T>(call: impl Fn() -> Result<T>) -> Result<T> {
+    for _ in 1..CHECK_TRIES {
+        match call() {
+            Err(Error::Answered(answer)) if answer.is_passing() => thread::sleep(CHECK_AGAIN_AFTER),
+            outcome => return outcome,
+        }
+    }
+    call()
 }

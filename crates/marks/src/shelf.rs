@@ -13,7 +13,7 @@ use wire::{BucketUrl, ClusterFile, ClusterId, Marks};
 
 use crate::{
     Error, Result, Version,
-    bucket::{Bucket, failed, version_of},
+    bucket::{Bucket, absent, failed, version_of},
     keys::KeysFile,
 };
 
@@ -32,7 +32,7 @@ pub struct Shelf {
 impl Shelf {
     /// The keys are those in the bundle's `backup-keys`. It touches neither the network nor a disk.
     pub fn new(url: &BucketUrl, id: ClusterId, cluster: &ClusterFile, bundle: &Path) -> Self {
-        let open = |url: &BucketUrl| Bucket::new(url.clone(), KeysFile::for_backups(bundle));
+        let open = |url: &BucketUrl| Bucket::new(url, KeysFile::for_backups(bundle));
         let marks = match &cluster.marks {
             Some(Marks::Bucket(marks)) if marks.endpoint == url.endpoint => Some(open(marks)),
             _ => None,
@@ -69,11 +69,12 @@ impl Shelf {
     /// The copy's version and size, if there is one.
     pub fn find(&mut self, name: &str) -> Result<Option<(Version, u64)>> {
         self.bucket.call(&format!("{}/{name}", self.folder), TIME_LIMIT, async |s3, path| {
-            match s3.head(&path).await {
-                Ok(found) => Ok(Some((version_of(found.e_tag)?, found.size))),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(cause) => Err(failed(cause)),
-            }
+            let found = match s3.head(&path).await {
+                // Only the answer to a GET says what is missing.
+                Err(object_store::Error::NotFound { .. }) => s3.get(&path).await.map(|found| found.meta),
+                found => found,
+            };
+            found.map_or_else(absent, |found| Ok(Some((version_of(found.e_tag)?, found.size))))
         })
     }
 

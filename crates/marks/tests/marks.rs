@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use quorumwatch_marks::{Error, MarkStore, require_chosen};
+use quorumwatch_marks::{Error, MarkStore, Version, require_chosen};
 use wire::{ClusterFile, Marks};
 
 const SECRET: &str = "a-secret-key";
@@ -123,6 +123,24 @@ fn a_missing_bucket_is_a_failure_and_a_missing_object_is_not() {
     assert_eq!(lacking("NoSuchKey").get("a").unwrap(), None);
     let cause = lacking("NoSuchBucket").get("a").unwrap_err().to_string();
     assert_eq!(cause, "the server answered 404 Not Found (NoSuchBucket)");
+}
+
+#[test]
+fn a_proxys_404_is_neither_an_absent_object_nor_a_refused_put() {
+    let root = tempfile::tempdir().unwrap();
+    let marks = bucket(root.path(), |_| (404, "404 page not found".to_owned()));
+    assert_eq!(marks.get("a").unwrap_err().to_string(), "the server answered 404 Not Found");
+    marks.swap("a", Some(&Version("1".to_owned())), b"2").unwrap_err();
+    let emptied = bucket(root.path(), |_| (404, "<Error><Code>NoSuchKey</Code></Error>".to_owned()));
+    assert_eq!(emptied.swap("a", Some(&Version("1".to_owned())), b"2").unwrap(), None);
+}
+
+#[test]
+fn a_check_tries_again_when_the_server_asks_for_that() {
+    let (root, mut statuses) = (tempfile::tempdir().unwrap(), [200, 200, 429, 200, 503].into_iter());
+    let marks = bucket(root.path(), move |_| (statuses.next().unwrap_or(200), String::new()));
+    let cause = marks.prove("check").unwrap_err();
+    assert!(cause.to_string().contains("took a stale put"), "{cause}");
 }
 
 #[test]

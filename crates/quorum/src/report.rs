@@ -321,7 +321,7 @@ impl RecoveryStatus {
     fn contest_alarm(&self) -> Option<String> {
         self.contested.first().map(|replica| {
             format!(
-                "The cluster resumed on an old image of replica {replica}, whose newer disk has turned up. No update is \
+                "The cluster resumed on an old image of replica {replica}, whose newer disk or mark has turned up. No update is \
                  saved, none of our commitments is published, and no store is overwritten. Follow the runbook for a \
                  lost cluster. If at most two machines were restored or lost, run `quorumwatch attest {replica} \
                  --not-rolled-back`."

@@ -65,6 +65,10 @@ impl Resumptions {
         self.standing(Standing::Unused).any(|stretch| stretch.holds(slot, vote))
     }
 
+    pub fn is_contested_by(&self, slot: u8, vote: LastVote) -> bool {
+        self.standing(Standing::Contested).any(|stretch| stretch.holds(slot, vote))
+    }
+
     pub fn dismiss(&mut self) {
         for stretch in Vec::from_iter(self.standing(Standing::Contested)) {
             self.stretches.insert(stretch, Standing::Dismissed);

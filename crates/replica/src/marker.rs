@@ -15,7 +15,8 @@ use wire::ReplicaConfig;
 
 use crate::Handle;
 
-const WAIT_FOR_LAST_MARK: Duration = Duration::from_secs(2);
+/// For the call in flight and the last put, each at its slowest.
+const WAIT_FOR_LAST_MARK: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const VOID_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(2);
@@ -125,11 +126,24 @@ pub(crate) fn void_left_behind(config: &ReplicaConfig, replica: Handle) -> io::R
 }
 
 /// Once no message comes in. An image from before this mark cannot pass for the stopped disk.
-pub(crate) fn finish(replica: &Handle) {
+///
+/// Fails with the cause if the mark has not landed.
+pub(crate) fn finish(replica: &Handle) -> Result<(), String> {
     let deadline = Instant::now() + WAIT_FOR_LAST_MARK;
-    replica.drive(Replica::mark_last);
-    while replica.drive(|machine, _| machine.is_marked()) == Some(false) && Instant::now() < deadline {
+    let go_on = |machine: &mut Replica, now| {
+        machine.mark_last(now);
+        machine.is_marked()
+    };
+    let outcome = loop {
+        if replica.drive(go_on) != Some(false) {
+            break Ok(());
+        }
+        if Instant::now() >= deadline {
+            let failure = replica.status().and_then(|status| status.recovery.marks.failure);
+            break Err(failure.unwrap_or_else(|| "the bucket or the witness's disk is too slow".to_owned()));
+        }
         thread::sleep(ASK_EVERY);
-    }
+    };
     _ = replica.dispatcher().marks.send(None);
+    outcome
 }

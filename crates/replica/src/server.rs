@@ -50,6 +50,10 @@ pub enum Error {
     Chain(#[from] bitcoind::Error),
     #[error(transparent)]
     Ousted(#[from] Ousted),
+    #[error(
+        "stopped without its last mark, so a snapshot from before this stop may pass for the real disks: {0}"
+    )]
+    NoLastMark(String),
     #[error("cannot start: {0}")]
     System(#[from] io::Error),
 }
@@ -68,7 +72,7 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
             _ = interrupt.recv() => {}
         }
     });
-    let (server, ousted) = loop {
+    let (mut server, ousted) = loop {
         let mut server = match Server::start(config.clone()) {
             Err(Error::Store { cause, .. }) if cause.is_passing() => {
                 warn!(%cause, "waiting for the disk");
@@ -92,9 +96,10 @@ pub fn run(config: ReplicaConfig) -> Result<(), Error> {
         }
     };
     info!("stopping");
+    let marked = server.stop();
     drop(server);
     info!("stopped");
-    ousted.map_or(Ok(()), |ousted| Err(ousted.into()))
+    ousted.map_or(marked, |ousted| Err(ousted.into()))
 }
 
 /// A replica on threads of its own. Dropping it closes its sockets, flushes, and frees its folders.
@@ -234,14 +239,23 @@ impl Server {
     pub fn handle(&self) -> &Handle {
         &self.replica
     }
+
+    /// Only the first call does anything.
+    fn stop(&mut self) -> Result<(), Error> {
+        self.watcher = None;
+        let Some(event_loops) = self.event_loops.take() else { return Ok(()) };
+        drop(event_loops);
+        let marked = marker::finish(&self.replica);
+        self.replica.stop();
+        marked.map_err(Error::NoLastMark)
+    }
 }
 
 impl Drop for Server {
     fn drop(&mut self) {
-        self.watcher = None;
-        self.event_loops = None;
-        marker::finish(&self.replica);
-        self.replica.stop();
+        if let Err(cause) = self.stop() {
+            warn!("{cause}");
+        }
     }
 }
 

@@ -82,6 +82,21 @@ impl FromStr for BucketUrl {
     }
 }
 
+impl BucketUrl {
+    /// The same bucket and prefix on that server. `None` unless that is a plain URL of HTTP's.
+    pub fn at(&self, endpoint: &str, region: &str) -> Option<Self> {
+        let (endpoint, Self { bucket, prefix, .. }) = (endpoint.trim_end_matches('/'), self);
+        let written = format!("{endpoint}/{bucket}/{prefix}?region={region}");
+        written.parse::<Self>().ok()?.endpoint?;
+        Some(Self {
+            written,
+            endpoint: Some(endpoint.to_owned()),
+            region: Some(region.to_owned()),
+            ..self.clone()
+        })
+    }
+}
+
 impl fmt::Display for Marks {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -23,6 +23,9 @@ use crate::{
     },
 };
 
+/// The longest pause after a failure while a last mark is owed, whatever the period.
+const RETRY_LAST_AFTER: Duration = Duration::from_millis(250);
+
 pub(crate) struct Marks {
     /// `None` without a bucket.
     pub period: Option<Duration>,
@@ -33,7 +36,7 @@ pub(crate) struct Marks {
     last_vote: LastVote,
     /// The object held one of the store's tokens at the last read, if there was one.
     passed: Option<bool>,
-    /// What the store held when it was attested, until the first read has checked the operator's word.
+    /// What the store held when it was attested, until a mark has been found to check the operator's word by.
     attested: Option<LastVote>,
     /// That read told of a later vote. The store then stays out, since its peers may have copied its past.
     pub is_refuted: bool,
@@ -42,14 +45,26 @@ pub(crate) struct Marks {
     /// When this run drew its newest token, and the newest that the bucket has confirmed.
     drawn_at: Option<Time>,
     confirmed: Option<Time>,
-    /// Its last token is to be drawn no earlier. One try is made for that.
-    stopped_at: Option<Time>,
+    last: LastMark,
+    /// No message comes in or goes out any more.
+    is_stopping: bool,
     started_at: Time,
     has_had_a_reply: bool,
-    failure: Option<String>,
+    /// Each lasts until a call of its kind succeeds.
+    read_failure: Option<String>,
+    put_failure: Option<String>,
     /// One failure may only be the last run's put, which landed after this run's read.
     has_failed_again: bool,
     surprises: u64,
+}
+
+/// The mark of a store that will vote no more. It is tried until it lands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LastMark {
+    Unwanted,
+    Wanted,
+    Drawn,
+    Landed,
 }
 
 struct Object {
@@ -72,10 +87,12 @@ impl Marks {
             read_at: now,
             drawn_at: None,
             confirmed: None,
-            stopped_at: None,
+            last: LastMark::Unwanted,
+            is_stopping: false,
             started_at: now,
             has_had_a_reply: false,
-            failure: None,
+            read_failure: None,
+            put_failure: None,
             has_failed_again: false,
             surprises: 0,
         }
@@ -84,6 +101,19 @@ impl Marks {
     /// Whether the bucket has had its chance to expose the store.
     fn has_looked(&self) -> bool {
         self.period.is_none() || self.has_had_a_reply
+    }
+
+    fn failure(&self) -> Option<&String> {
+        self.read_failure.as_ref().or(self.put_failure.as_ref())
+    }
+
+    fn owes_last(&self) -> bool {
+        matches!(self.last, LastMark::Wanted | LastMark::Drawn)
+    }
+
+    /// The newest vote of which the slot's mark has told.
+    pub fn last_vote(&self) -> LastVote {
+        self.last_vote
     }
 }
 
@@ -105,7 +135,8 @@ fn is_wholly_lost(core: &Core) -> bool {
 pub(crate) fn attest(core: &mut Core) {
     if core.trusted.has(Evidence::Unwitnessed) || core.trusted.has(Evidence::Unvouched) {
         let is_whole = core.trusted.has(Evidence::Unwitnessed) || !core.image.meta.blank;
-        let is_unchecked = is_whole && core.image.damage.is_none() && core.marks.passed.is_none();
+        let is_unchecked =
+            is_whole && core.image.damage.is_none() && core.marks.last_vote == LastVote::default();
         core.marks.attested = is_unchecked.then(|| newest_held(core));
         core.trusted.set_evidence(Evidence::Vouched(Vouching::Operator));
     }
@@ -115,7 +146,7 @@ pub(crate) fn awaits_attest(core: &Core) -> bool {
     let would_help = match core.trusted.lack() {
         Some(Lack::Vouchers) => vouching(core) == Vouching::Nothing,
         Some(Lack::Claims) => {
-            !vouching(core).is_vouched() && core.marks.failure.is_some() && core.marks.has_failed_again
+            !vouching(core).is_vouched() && core.marks.failure().is_some() && core.marks.has_failed_again
         }
         Some(Lack::Stores | Lack::Replacement) => core.trusted.has(Evidence::Unwitnessed),
         Some(Lack::Pages) | None => false,
@@ -133,6 +164,12 @@ fn lacks_a_vote(core: &Core) -> bool {
     core.marks.is_refuted || (!core.trusted.everything() && core.marks.last_vote > newest_held(core))
 }
 
+/// The cluster resumed on this store before its mark was read, and that tells of a vote which it lacked then.
+fn was_an_image(core: &Core) -> bool {
+    let contests = |vote| core.image.resumptions.is_contested_by(core.index, vote);
+    contests(core.marks.last_vote) && !contests(newest_held(core))
+}
+
 pub(crate) fn status(core: &Core, now: Time) -> MarkStatus {
     let marks = &core.marks;
     MarkStatus {
@@ -141,7 +178,7 @@ pub(crate) fn status(core: &Core, now: Time) -> MarkStatus {
         is_unproven: !core.image.tokens.is_proven,
         is_exposed: lacks_a_vote(core) && core.image.meta.admitted != Default::default(),
         confirmed_ms_ago: marks.confirmed.map(|drawn_at| now.saturating_sub(drawn_at).as_millis() as u64),
-        failure: marks.failure.clone(),
+        failure: marks.failure().cloned(),
         surprises: marks.surprises,
     }
 }
@@ -151,23 +188,28 @@ fn may_mark(core: &Core) -> bool {
     let is_wanted = core.trusted.lack() == Some(Lack::Claims) || core.trusted.has(Evidence::Exact);
     let is_own = core.marks.passed == Some(true) && core.image.tokens.is_proven && !is_wholly_lost(core);
     core.trusted.everything()
-        || core.marks.stopped_at > core.marks.confirmed
-        || (is_own && (core.trusted.anything() || (is_wanted && !vouching(core).is_vouched())))
+        || core.marks.owes_last()
+        // The real disk lacks what this store has voted for since.
+        || (was_an_image(core) && core.image.meta.last_vote > core.marks.last_vote)
+        || (is_own && (may_have_voted(core) || (is_wanted && !vouching(core).is_vouched())))
+}
+
+/// A store that is doubted while it runs has votes that no mark tells of yet.
+fn may_have_voted(core: &Core) -> bool {
+    core.trusted.anything() || (core.marks.is_stopping && vouching(core) == Vouching::Memory)
 }
 
 /// For a store that will vote no more, so that its mark tells of every vote.
 pub(crate) fn want_last(core: &mut Core) {
-    if core.trusted.anything() && may_mark(core) {
-        (core.marks.stopped_at, core.marks.read_at) = (Some(core.now), core.now);
+    if core.marks.last == LastMark::Unwanted && may_have_voted(core) && may_mark(core) {
+        (core.marks.last, core.marks.read_at) = (LastMark::Wanted, core.now);
     }
 }
 
 /// Sends the next request, if one is due.
 fn go_on(core: &mut Core, period: Duration) {
     let (marks, Tokens { old, new, .. }) = (&core.marks, core.image.tokens);
-    let is_due = marks.drawn_at.is_none_or(|drawn_at| {
-        core.now >= drawn_at + period || marks.stopped_at.is_some_and(|stopped_at| drawn_at < stopped_at)
-    });
+    let is_due = marks.drawn_at.is_none_or(|drawn_at| core.now >= drawn_at + period || marks.owes_last());
     match marks.object.as_ref().filter(|_| may_mark(core)).map(|object| object.token) {
         _ if marks.awaited.is_some() => {}
         None if core.now >= marks.read_at => ask(core, None, MarkCall::Get),
@@ -177,6 +219,9 @@ fn go_on(core: &mut Core, period: Duration) {
         Some(token) if is_due => {
             let new = Token([core.random(), core.random()]);
             core.marks.drawn_at = Some(core.now);
+            if core.marks.owes_last() {
+                core.marks.last = LastMark::Drawn;
+            }
             lease::store(core, Tokens { old: token.unwrap_or(new), new, ..core.image.tokens });
             put(core, new);
         }
@@ -206,10 +251,16 @@ fn learn(core: &mut Core, period: Duration, mark: Option<Mark>, version: Option<
     let is_surprise = core.trusted.everything() && marks.passed.unwrap_or(tokens.is_proven) && !passed;
     (marks.object, marks.passed) = (Some(Object { token, version }), Some(passed));
     marks.last_vote = marks.last_vote.max(mark.unwrap_or_default().last_vote);
-    marks.is_refuted |= marks.attested.take().is_some_and(|held| marks.last_vote > held);
+    // An absent or damaged object checks nothing, and this run's own mark tells of votes since the operator's word.
+    let is_this_runs = token == Some(tokens.new) && marks.drawn_at.is_some();
+    let attested = marks.attested.take_if(|_| token.is_some_and(|token| token != Token::default()));
+    marks.is_refuted |= attested.is_some_and(|held| !is_this_runs && marks.last_vote > held);
     marks.surprises += u64::from(is_surprise && !marks.is_refuted);
     marks.read_at = core.now + period;
-    if token == Some(tokens.new) && marks.drawn_at > marks.confirmed {
+    if is_this_runs && marks.last == LastMark::Drawn {
+        (marks.last, marks.put_failure) = (LastMark::Landed, None);
+    }
+    if is_this_runs && marks.drawn_at > marks.confirmed {
         confirm(core, period);
     }
 }
@@ -218,7 +269,7 @@ fn learn(core: &mut Core, period: Duration, mark: Option<Mark>, version: Option<
 fn confirm(core: &mut Core, period: Duration) {
     keep_time(core);
     let (marks, tokens) = (&mut core.marks, core.image.tokens);
-    (marks.confirmed, marks.failure) = (marks.drawn_at, None);
+    (marks.confirmed, marks.put_failure) = (marks.drawn_at, None);
     marks.lease.used = marks.lease.used.min(core.now.saturating_sub(marks.drawn_at.unwrap_or_default()));
     if core.trusted.everything() && !tokens.is_proven && marks.lease.holds(period) {
         lease::store(core, Tokens { is_proven: true, ..tokens });
@@ -239,44 +290,56 @@ impl Replica {
         core.now = now;
         let awaited = core.marks.awaited.take_if(|(awaited, _)| *awaited == id);
         let Some(((_, sent), period)) = awaited.zip(core.marks.period) else { return };
+        let marks = &mut core.marks;
+        let had_failed = marks.failure().is_some();
+        let failure = if sent.is_some() { &mut marks.put_failure } else { &mut marks.read_failure };
+        *failure = None;
         match reply {
             MarkReply::Found(bytes, version) => {
                 learn(core, period, Mark::decode(core, &bytes), Some(version))
             }
             MarkReply::Absent => learn(core, period, Some(Mark::default()), None),
-            MarkReply::Stored(version) => {
-                core.marks.failure = None;
-                learn(core, period, sent, Some(version))
-            }
+            MarkReply::Stored(version) => learn(core, period, sent, Some(version)),
             MarkReply::Failed(cause) => {
-                let marks = &mut core.marks;
-                marks.has_failed_again = marks.failure.is_some();
-                (marks.object, marks.failure, marks.read_at) = (None, Some(cause), now + period / 4);
-                marks.stopped_at = None;
+                *failure = Some(cause);
+                let pause = if marks.owes_last() { RETRY_LAST_AFTER.min(period / 4) } else { period / 4 };
+                (marks.object, marks.read_at, marks.has_failed_again) = (None, now + pause, had_failed);
             }
         }
         core.marks.has_had_a_reply = true;
-        if lacks_a_vote(core) && core.image.meta != core.image.meta.lost() {
-            if core.marks.is_refuted {
-                // The real disk lacks what this store has voted for since.
-                want_last(core);
-            }
+        if core.marks.is_refuted {
+            // The real disk lacks what this store has voted for since.
+            want_last(core);
+        }
+        let (slot, vote) = (core.index, core.marks.last_vote);
+        self.hear_of_last_vote(slot, vote);
+        let core = &self.core;
+        if (lacks_a_vote(core) || was_an_image(core)) && core.image.meta != core.image.meta.lost() {
             self.doubt(true);
         }
         self.tend_marks();
         self.follow_up();
     }
 
-    /// For a clean stop, once no more messages come in.
+    /// For a clean stop, once no more messages come in. It takes the place of the ticks until [`Self::is_marked`].
     pub fn mark_last(&mut self, now: Time) {
         self.core.now = now;
+        keep_time(&mut self.core);
+        self.core.marks.is_stopping = true;
         want_last(&mut self.core);
         self.tend_marks();
     }
 
-    /// Whether that mark has landed or failed.
+    /// Whether that mark has landed, or none is needed.
     pub fn is_marked(&self) -> bool {
-        self.core.marks.stopped_at.is_none() || self.core.marks.awaited.is_none()
+        let (core, marks) = (&self.core, &self.core.marks);
+        let may_need_one = marks.passed.is_none() && core.trusted.anything();
+        self.mark_period().is_none() || !(marks.owes_last() || may_need_one)
+    }
+
+    /// `None` unless the slot's mark is this replica's to keep.
+    fn mark_period(&self) -> Option<Duration> {
+        self.core.marks.period.filter(|_| self.unborn.is_none() && self.moves.tenancy == Tenancy::Holding)
     }
 
     pub(crate) fn tend_marks(&mut self) {
@@ -284,8 +347,7 @@ impl Replica {
         if self.core.trusted.has(Evidence::Exact) {
             self.settle_exact_store();
         }
-        let holds_slot = self.unborn.is_none() && self.moves.tenancy == Tenancy::Holding;
-        if let Some(period) = self.core.marks.period.filter(|_| holds_slot) {
+        if let Some(period) = self.mark_period() {
             go_on(&mut self.core, period);
         }
     }

@@ -3,6 +3,8 @@
 //! Such a disk may hold saved updates and values that the others lack, and no record shows which. So it *contests*
 //! the [resumption](Resumptions): every store stops voting and copying, and both histories stay as they are. One image
 //! among sound disks looks the same, and only the operator can say that it was alone.
+//!
+//! The real disk's mark contests in its stead, if that is read only after the resumption.
 
 use quorum::{Change, LastVote, MAJORITY, Meta, Page, Resumptions, Vouching};
 
@@ -80,13 +82,15 @@ fn change(core: &mut Core, edit: impl FnOnce(&mut Resumptions)) -> bool {
 impl Replica {
     pub(crate) fn hear_of_resumptions(&mut self, theirs: &Resumptions) {
         let (me, vote) = (self.core.index, self.core.image.meta.last_vote);
+        let marked = self.core.marks.last_vote();
         self.change_resumptions(|all| {
             all.merge(theirs);
             all.judge(me, vote);
+            all.judge(me, marked);
         });
     }
 
-    /// To be called before anything is taken from that peer's store.
+    /// To be called before anything is taken from that peer's store, and before the slot's own mark is replaced.
     pub(crate) fn hear_of_last_vote(&mut self, peer: u8, vote: LastVote) {
         if self.core.image.resumptions.is_news(peer, vote) {
             self.change_resumptions(|all| all.judge(peer, vote));

@@ -319,6 +319,98 @@ fn a_false_attest_is_undone_once_the_marks_can_be_read() {
 }
 
 #[test]
+fn a_false_attest_is_undone_whichever_replicas_have_restarted() {
+    for restarted in [&[0][..], &[0, 1, 2], &ALL] {
+        let mut bench = marking();
+        let images = bench.disks.clone();
+        bench.advance(0, A, 1);
+        bench.wait(1_000);
+        let real = bench.disks.clone();
+        bench.silence_writers();
+        bucket(&mut bench).health = Health::Down;
+        boot(&mut bench, &images);
+        attest(&mut bench, &[0, 1, 2]);
+        let writer = bench.new_writer();
+        bench.advance(writer, B, 1);
+        restarted.iter().for_each(|index| bench.start(*index, Condition::Witnessed));
+        bench.wait(1_000);
+        assert_eq!(bench.trusted(), ALL);
+
+        bucket(&mut bench).health = Health::Sound;
+        bench.wait(3_000);
+        assert_eq!(bench.trusted(), NONE, "{restarted:?}");
+        // Three are lost, so not even the word that an image was alone helps.
+        bench.decide(0, Decision::Dismiss { run: bench.status(0).recovery.run.unwrap() });
+        bench.wait(2_000);
+        assert!(bench.close(0, A).is_err(), "{restarted:?}");
+        boot(&mut bench, &real);
+        attest(&mut bench, &ALL);
+        assert_eq!(bench.trusted(), NONE, "{restarted:?}");
+    }
+}
+
+#[test]
+fn an_image_that_resumed_ahead_of_its_mark_needs_the_operators_word() {
+    let mut bench = marking();
+    let image = bench.disks[0].clone();
+    bench.advance(0, A, 1);
+    bench.wait(1_000);
+    let mut disks = bench.disks.clone();
+    disks[0] = image;
+    attest_unread(&mut bench, &disks, &[0, 1, 2]);
+    assert_eq!(bench.trusted(), NONE);
+    bench.decide(0, Decision::Dismiss { run: bench.status(0).recovery.run.unwrap() });
+    bench.restore(0, Disk::default());
+    bench.replace(0);
+    bench.wait_until(|bench| bench.trusted() == ALL);
+    assert_eq!(bench.close(1, A), Ok(1));
+}
+
+#[test]
+fn an_absent_mark_checks_no_attest() {
+    let mut bench = marking();
+    let images = bench.disks.clone();
+    bench.advance(0, A, 1);
+    bench.wait(1_000);
+    bench.silence_writers();
+    let marks = std::mem::take(&mut bucket(&mut bench).objects);
+    boot(&mut bench, &images);
+    attest(&mut bench, &[0]);
+    bucket(&mut bench).objects = marks;
+    bench.wait(2_000);
+    assert!(bench.status(0).chain.alarms.iter().any(|alarm| alarm.contains("`attest`")));
+}
+
+#[test]
+fn a_true_attest_stands_though_its_first_put_lands_unanswered() {
+    let mut bench = marking();
+    bucket(&mut bench).objects.clear();
+    bucket(&mut bench).health = Health::DelaysPuts;
+    black_out(&mut bench);
+    attest(&mut bench, &ALL);
+    let writer = bench.new_writer();
+    bench.advance(writer, B, 1);
+    bench.wait(1_000);
+    for put in std::mem::take(&mut bucket(&mut bench).delayed).into_iter().rev() {
+        bucket(&mut bench).carry_out(put);
+    }
+    bench.wait(2_000);
+    assert_eq!((bench.trusted(), those(&bench, |store| store.marks.is_exposed)), (ALL.to_vec(), vec![]));
+}
+
+#[test]
+fn a_read_that_succeeds_ends_the_failure_of_reads() {
+    let mut bench = marking();
+    bucket(&mut bench).objects.clear();
+    bucket(&mut bench).health = Health::Down;
+    black_out(&mut bench);
+    assert_eq!(those(&bench, |store| store.marks.failure.is_some()), ALL);
+    bucket(&mut bench).health = Health::Sound;
+    bench.wait(300);
+    assert_eq!(those(&bench, |store| store.marks.failure.is_some()), NONE);
+}
+
+#[test]
 fn a_true_one_stands() {
     let mut bench = marking();
     bench.advance(0, A, 1);
@@ -340,6 +432,41 @@ fn a_clean_stop_leaves_no_window() {
     assert!(bench.replicas.iter().flatten().all(Replica::is_marked));
     boot(&mut bench, &images);
     assert_eq!(those(&bench, |store| store.marks.is_exposed), ALL);
+}
+
+/// Goes on with a clean stop of all five for that long, and says how many have their last marks.
+fn stop_for(bench: &mut Bench, ms: u64) -> usize {
+    for _ in 0..ms / 50 {
+        bench.now += Duration::from_millis(50);
+        bench.replicas.iter_mut().flatten().for_each(|replica| replica.mark_last(bench.now));
+        bench.deliver();
+    }
+    bench.replicas.iter().flatten().filter(|replica| replica.is_marked()).count()
+}
+
+#[test]
+fn the_last_mark_is_tried_until_it_lands() {
+    for health in [Health::Down, Health::DelaysPuts] {
+        let mut bench = marking();
+        let images = bench.disks.clone();
+        bench.advance(0, A, 1);
+        bucket(&mut bench).health = health;
+        assert_eq!(stop_for(&mut bench, 2_000), 0);
+        bucket(&mut bench).health = Health::Sound;
+        assert_eq!(stop_for(&mut bench, 300), 5);
+        boot(&mut bench, &images);
+        assert_eq!(those(&bench, |store| store.marks.is_exposed), ALL);
+    }
+}
+
+#[test]
+fn a_stop_that_waits_in_vain_for_the_bucket_lapses_no_mark() {
+    let mut bench = marking();
+    bucket(&mut bench).health = Health::Down;
+    assert_eq!(stop_for(&mut bench, 15_000), 0);
+    bucket(&mut bench).health = Health::Sound;
+    black_out(&mut bench);
+    assert_eq!(bench.trusted(), ALL);
 }
 
 #[test]

@@ -31,7 +31,7 @@ impl Lease {
 pub(crate) fn keep_time(core: &mut Core) {
     let (lease, tokens) = (&mut core.marks.lease, core.image.tokens);
     let passed = core.now.saturating_sub(std::mem::replace(&mut lease.counted_at, core.now));
-    if !core.trusted.anything() {
+    if !core.trusted.anything() || core.marks.is_stopping {
         return;
     }
     lease.used += passed;

@@ -13,6 +13,7 @@ pub const BUNDLES: &str = "/etc/quorumwatch";
 pub const HOST_BUNDLE: &str = "/etc/quorumwatch/host";
 pub const CONTROL_BUNDLE: &str = "/etc/quorumwatch/control";
 const AGENT_CGROUP: &str = "/sys/fs/cgroup/system.slice/quorumwatch-agent.service";
+pub const POOLS_REPLICAS: &str = "quorumwatch-replicas.service";
 const STATE: &str = "/var/lib";
 const RUNTIME: &str = "/run";
 /// The sample layout's.
@@ -124,7 +125,22 @@ pub fn agent_unit(
     };
     lines += &format!("Type=exec\nExecStopPost={}\nExecStartPost={}\n", share('-'), share('+'));
     let command = ours(&format!("quorumwatch pool agent --cgroup {AGENT_CGROUP}"), HOST_BUNDLE.as_ref());
-    Ok(unit("agent", &command, &lines).replace("ProtectControlGroups=yes\n", ""))
+    let ties =
+        format!("Wants={POOLS_REPLICAS}\nAfter={POOLS_REPLICAS}\nPartOf={POOLS_REPLICAS}\n\n[Service]");
+    Ok(unit("agent", &command, &lines)
+        .replace("ProtectControlGroups=yes\n", "")
+        .replace("\n[Service]", &ties))
+}
+
+/// No unit has the agent's replicas as its processes, so a shutdown would end them only after the network and the disks.
+pub fn pools_replicas_unit() -> String {
+    let lines = format!(
+        "# Its stop follows the agent's, and ends the replicas while they can still write their last marks.\n\
+         Type=oneshot\nRemainAfterExit=yes\n\
+         ExecStop=/bin/sh -c 'left() {{ find {AGENT_CGROUP} -name cgroup.procs -exec cat {{}} + 2>/dev/null; }}; \
+         for it in $$(left); do kill $$it; done; while test -n \"$$(left)\"; do sleep 0.1; done'\n"
+    );
+    unit("replicas of a pool's host", "/bin/true", &lines).replace("Restart=always\nRestartSec=200ms\n", "")
 }
 
 pub fn placer_unit() -> String {

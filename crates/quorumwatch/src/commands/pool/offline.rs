@@ -266,6 +266,7 @@ fn write_units(folder: &Folder) -> Result<()> {
     for host in &layout.hosts {
         let unit = systemd::agent_unit(host, &folder.adopted_on(&host.name)?, &cells)?;
         pool::put(&folder.host(&host.name).join("quorumwatch-agent.service"), &unit)?;
+        pool::put(&folder.host(&host.name).join(systemd::POOLS_REPLICAS), &systemd::pools_replicas_unit())?;
     }
     for (name, control) in layout.named_controls() {
         pool::put(&folder.control(&name).join("quorumwatch-etcd.service"), &systemd::etcd_unit(control)?)?;
