@@ -74,9 +74,8 @@ impl Connecting {
         if client.backup.get().is_none() {
             let ClientConfig { bundle, identity, cluster, backup, .. } = &*self.config;
             let origin = Origin::new(identity.cluster, birth, &identity.member.to_string());
-            let shelf =
-                cluster.backup.as_ref().map(|url| marks::Shelf::new(url, identity.cluster, cluster, bundle));
-            _ = client.backup.set(Keeper::start(client, backup, origin, shelf)?);
+            let shelf = cluster.backup.as_ref().map(|url| marks::Shelf::new(url, identity.cluster, bundle));
+            _ = client.backup.set(Keeper::start(client, backup, origin, shelf, cluster.marks.clone())?);
         }
         Ok(self.writer.clone())
     }

@@ -1,10 +1,10 @@
 //! An S3-compatible bucket.
 
-use std::{error::Error as StdError, fmt, iter, time::Duration};
+use std::{env, error::Error as StdError, fmt, iter, time::Duration};
 
 use object_store::{
-    ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
-    aws::{AmazonS3, AmazonS3Builder},
+    Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
     path::Path,
 };
 use tokio::runtime::Runtime;
@@ -19,10 +19,19 @@ use crate::{
 /// Between calls nothing notices that a server has closed a connection, as some do after five seconds.
 const KEEP_IDLE_CONNECTIONS: Duration = Duration::from_secs(3);
 
+const BACKUP_RETRIES: usize = 3;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Marks,
+    Backups,
+}
+
 pub(crate) struct Bucket {
     /// A bad variable fails each call, since a replica must start without its bucket.
     url: std::result::Result<BucketUrl, BadVariable>,
     keys_file: KeysFile,
+    purpose: Purpose,
     /// Made again after each failure, so that new keys need no restart.
     client: Option<Client>,
 }
@@ -41,8 +50,12 @@ impl Drop for Client {
 }
 
 impl Bucket {
-    pub fn new(url: &BucketUrl, keys_file: KeysFile) -> Self {
-        Self { url: place::of_bucket(url), keys_file, client: None }
+    pub fn new(url: &BucketUrl, keys_file: KeysFile, purpose: Purpose) -> Self {
+        Self { url: place::of_bucket(url), keys_file, purpose, client: None }
+    }
+
+    pub fn url(&self) -> Result<BucketUrl> {
+        Ok(self.url.clone()?)
     }
 
     pub fn disconnect(&mut self) {
@@ -64,9 +77,18 @@ impl Bucket {
             .with_endpoint(endpoint)
             .with_region(region)
             .with_bucket_name(&url.bucket)
-            .with_client_options(options)
-            // The next mark is the retry. One by the library could be refused because of its own first try.
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+            .with_client_options(
+                authorities_in_own_file().fold(options, ClientOptions::with_root_certificate),
+            );
+        let retries = |max_retries| RetryConfig { max_retries, ..RetryConfig::default() };
+        builder = match self.purpose {
+            // The replica repeats a put itself. The library's repeat could be refused because of its own first try.
+            Purpose::Marks => builder.with_retry(retries(0)),
+            // Object Lock takes no put without a checksum.
+            Purpose::Backups => {
+                builder.with_retry(retries(BACKUP_RETRIES)).with_checksum_algorithm(Checksum::SHA256)
+            }
+        };
         if let Some(token) = token {
             builder = builder.with_token(token);
         }
@@ -80,7 +102,7 @@ impl Bucket {
         limit: Duration,
         call: impl AsyncFnOnce(&AmazonS3, Path) -> Result<T>,
     ) -> Result<T> {
-        let url = self.url.clone()?;
+        let url = self.url()?;
         let client = self.client.take().map_or_else(|| self.connect(&url), Ok)?;
         let path = Path::from(format!("{}/{name}", url.prefix));
         let in_time = async { tokio::time::timeout(limit, call(&client.s3, path)).await };
@@ -114,6 +136,16 @@ impl Backend for Bucket {
             }
         })
     }
+}
+
+/// The library reads `SSL_CERT_FILE` too, but not as an editor on Windows saves it.
+fn authorities_in_own_file() -> impl Iterator<Item = Certificate> {
+    let read = |path: std::ffi::OsString| {
+        let text = wire::read_text(path.as_ref()).ok()?;
+        (std::fs::read(path).ok()? != text.as_bytes())
+            .then(|| Certificate::from_pem_bundle(text.as_bytes()).ok())?
+    };
+    env::var_os("SSL_CERT_FILE").and_then(read).into_iter().flatten()
 }
 
 pub(crate) fn version_of(e_tag: Option<String>) -> Result<Version> {
@@ -178,6 +210,8 @@ pub(crate) fn failed(error: impl StdError + 'static) -> Error {
         |start, end| cause.split_once(start).and_then(|(_, rest)| rest.split(end).next()).map(plain);
     match between("status code: ", ':') {
         Some(status) => Error::Answered(Answer { status, code: between("<Code>", '<') }),
+        None if cause.contains("certificate") => Error::Certificate(plain(&cause)),
+        None if cause.contains("redirect without LOCATION") => Error::OtherRegion,
         None => Error::Bucket(plain(cause.split('<').next().unwrap_or_default())),
     }
 }

@@ -10,6 +10,7 @@ use wire::{ClusterFile, ConfigError};
 
 use crate::{Error, Result};
 
+#[derive(Clone)]
 pub(crate) struct KeysFile {
     path: PathBuf,
     /// The cluster file names it, so no other keys may stand in for it.
@@ -37,22 +38,28 @@ impl Keys {
     /// The bundle's file comes first, then the variables, then the file that AWS_SHARED_CREDENTIALS_FILE names.
     pub fn find(KeysFile { path: in_bundle, is_named }: &KeysFile) -> Result<Self> {
         if *is_named || in_bundle.exists() {
-            return Self::read(in_bundle, "default");
+            return Self::read(in_bundle, None);
         }
         if let Some(keys) = Self::from(|name| env::var(name).ok()) {
             return keys.checked(Path::new("AWS_ACCESS_KEY_ID"));
         }
         let shared =
             env::var_os("AWS_SHARED_CREDENTIALS_FILE").ok_or_else(|| Error::NoKeys(in_bundle.to_owned()))?;
-        Self::read(shared.as_ref(), env::var("AWS_PROFILE").as_deref().unwrap_or("default"))
+        Self::read(shared.as_ref(), Some(env::var("AWS_PROFILE").as_deref().unwrap_or("default")))
     }
 
-    fn read(path: &Path, profile: &str) -> Result<Self> {
+    /// With no profile named, it is the default or the only one.
+    fn read(path: &Path, profile: Option<&str>) -> Result<Self> {
         let mut file = Ini::new();
+        file.set_inline_comment_symbols(Some(&[]));
         // The parser's own words could quote a key.
         file.read(wire::read_secret(path)?).map_err(|_| refusal(path, "not a credentials file of AWS's"))?;
-        Self::from(|name| file.get(profile, name))
-            .ok_or_else(|| Error::NoKeys(path.to_owned()))?
+        let sections = file.sections();
+        let profile = profile.unwrap_or(if let [only] = &sections[..] { only } else { "default" });
+        let written =
+            |name: &str| file.get(profile, name).or_else(|| file.get(profile, &format!("export {name}")));
+        Self::from(|name| written(name).map(|value| bare(&value).to_owned()))
+            .ok_or_else(|| Error::NoProfile { path: path.to_owned(), profile: profile.to_owned() })?
             .checked(path)
     }
 
@@ -73,6 +80,14 @@ impl Keys {
             false => Err(refusal(source, "a key has a space or a character that is not ASCII")),
         }
     }
+}
+
+/// Without a comment and quotes. A key may have `#` or `;` in it, so a comment takes a space before it.
+fn bare(value: &str) -> &str {
+    let starts_comment = |&(at, _): &(usize, &str)| value[..at].ends_with(char::is_whitespace);
+    let value =
+        value.match_indices(['#', ';']).find(starts_comment).map_or(value, |(at, _)| value[..at].trim_end());
+    ['"', '\''].into_iter().find_map(|quote| value.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(value)
 }
 
 fn refusal(path: &Path, cause: &str) -> Error {

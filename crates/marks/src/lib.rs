@@ -7,6 +7,7 @@
 mod bucket;
 mod folder;
 mod keys;
+mod keys_guard;
 mod left_behind;
 mod place;
 mod shelf;
@@ -24,7 +25,11 @@ use parking_lot::Mutex;
 use wire::{ClusterFile, Marks};
 
 pub use crate::{bucket::Answer, left_behind::LeftBehind, place::BadVariable, shelf::Shelf};
-use crate::{bucket::Bucket, folder::Folder, keys::KeysFile};
+use crate::{
+    bucket::{Bucket, Purpose},
+    folder::Folder,
+    keys::KeysFile,
+};
 
 /// Short enough for a second try before a mark lapses.
 const TIME_LIMIT: Duration = Duration::from_secs(4);
@@ -43,6 +48,18 @@ pub enum Error {
         "these keys can write the cluster's marks, so a thief of this host could hide a rollback; give it keys for `backup` alone"
     )]
     KeysReachMarks,
+    #[error("cannot tell whether these keys can write the marks in the bucket {bucket}: {cause}")]
+    KeysUnjudged { bucket: String, cause: Box<Error> },
+    #[error(
+        "{0}; the server's certificate needs CA:FALSE, and an authority that this host or SSL_CERT_FILE has in PEM"
+    )]
+    Certificate(String),
+    #[error("the bucket is in another region; give that as ?region=")]
+    OtherRegion,
+    #[error(
+        "the server lists no such bucket; write the URL as https://HOST/BUCKET/PREFIX, with no bucket in HOST"
+    )]
+    BucketInHost,
     #[error("the server answered {0}")]
     Answered(Answer),
     #[error("{0}")]
@@ -72,6 +89,8 @@ pub enum Error {
         .0.display()
     )]
     NoKeys(PathBuf),
+    #[error("{} has no aws_access_key_id and aws_secret_access_key under the profile [{profile}]", path.display())]
+    NoProfile { path: PathBuf, profile: String },
     #[error(transparent)]
     KeysFile(#[from] wire::ConfigError),
     #[error("it {0}, so it cannot tell a blackout from a rollback; use one with conditional puts")]
@@ -104,13 +123,18 @@ pub struct MarkStore {
 
 /// Refuses a file for mainnet that names neither memory outside this machine nor the operator.
 pub fn require_chosen(cluster: &ClusterFile, bundle: &Path) -> Result<()> {
+    require_chosen_beside(&cluster.hosts(), cluster, bundle)
+}
+
+/// The same for replicas that may run on any of these hosts.
+pub fn require_chosen_beside(hosts: &[&str], cluster: &ClusterFile, bundle: &Path) -> Result<()> {
     if cluster.network != Network::Bitcoin {
         return Ok(());
     }
     match place::of_marks(cluster, bundle)? {
         None => Err(Error::Unchosen),
         Some(Marks::Folder(path)) => folder::require_shared(&path),
-        Some(Marks::Bucket(url)) if cluster.hosts_bucket(&url) => Err(Error::OwnBucket),
+        Some(Marks::Bucket(url)) if url.is_on_one_of(hosts) => Err(Error::OwnBucket),
         Some(Marks::Operator | Marks::Bucket(_)) => Ok(()),
     }
 }
@@ -122,7 +146,9 @@ impl MarkStore {
         let place = place::of_marks(cluster, bundle).unwrap_or_else(|_| cluster.marks_in(bundle))?;
         let backend: Arc<Mutex<dyn Backend>> = match place.clone() {
             Marks::Operator => return None,
-            Marks::Bucket(url) => Arc::new(Mutex::new(Bucket::new(&url, KeysFile::of(cluster, bundle)))),
+            Marks::Bucket(url) => {
+                Arc::new(Mutex::new(Bucket::new(&url, KeysFile::of(cluster, bundle), Purpose::Marks)))
+            }
             Marks::Folder(path) => {
                 Arc::new(Mutex::new(Folder { path, must_be_shared: cluster.network == Network::Bitcoin }))
             }

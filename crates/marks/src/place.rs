@@ -35,6 +35,10 @@ pub(crate) fn of_bucket(url: &BucketUrl) -> Result<BucketUrl, BadVariable> {
     ))
 }
 
-pub(crate) fn aws_in(region: &str) -> String {
+pub(crate) fn is_on_aws(url: &BucketUrl) -> bool {
+    url.endpoint.as_ref().is_some_and(|endpoint| endpoint.ends_with(".amazonaws.com"))
+}
+
+fn aws_in(region: &str) -> String {
     format!("https://s3.{region}.amazonaws.com")
 }

@@ -9,12 +9,14 @@ use std::{
 
 use futures_util::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, WriteMultipart};
-use wire::{BucketUrl, ClusterFile, ClusterId, Marks};
+use wire::{BucketUrl, ClusterId};
 
 use crate::{
     Error, Result, Version,
-    bucket::{Bucket, absent, failed, version_of},
+    bucket::{Bucket, Purpose, absent, failed, version_of},
     keys::KeysFile,
+    keys_guard::KeysGuard,
+    place,
 };
 
 const TIME_LIMIT: Duration = Duration::from_secs(20);
@@ -25,43 +27,38 @@ const PART_BYTES: usize = 8 << 20;
 pub struct Shelf {
     bucket: Bucket,
     folder: String,
-    /// The marks' bucket under this shelf's keys, if one server has both.
-    marks: Option<Bucket>,
+    keys: KeysFile,
+    guards: Vec<KeysGuard>,
 }
 
 impl Shelf {
     /// The keys are those in the bundle's `backup-keys`. It touches neither the network nor a disk.
-    pub fn new(url: &BucketUrl, id: ClusterId, cluster: &ClusterFile, bundle: &Path) -> Self {
-        let open = |url: &BucketUrl| Bucket::new(url, KeysFile::for_backups(bundle));
-        let marks = match &cluster.marks {
-            Some(Marks::Bucket(marks)) if marks.endpoint == url.endpoint => Some(open(marks)),
-            _ => None,
-        };
-        Self { bucket: open(url), folder: id.to_string(), marks }
+    pub fn new(url: &BucketUrl, id: ClusterId, bundle: &Path) -> Self {
+        let keys = KeysFile::for_backups(bundle);
+        let bucket = Bucket::new(url, keys.clone(), Purpose::Backups);
+        Self { bucket, folder: id.to_string(), keys, guards: Vec::new() }
     }
 
     /// The next call reads the keys again.
     pub fn forget_keys(&mut self) {
-        self.marks.iter_mut().chain([&mut self.bucket]).for_each(Bucket::disconnect);
+        self.bucket.disconnect();
+        self.guards.clear();
     }
 
-    /// Fails if a put beside the marks goes through.
-    pub fn require_marks_out_of_reach(&mut self) -> Result<()> {
-        let put = |marks: &mut Bucket| {
-            marks.call("check-backup-keys", TIME_LIMIT, async |s3, path| {
-                Ok(s3.put(&path, Vec::new().into()).await)
-            })
-        };
-        match self.marks.as_mut().map(put).transpose()? {
-            Some(Ok(_)) => Err(Error::KeysReachMarks),
-            None | Some(Err(object_store::Error::PermissionDenied { .. })) => Ok(()),
-            Some(Err(cause)) => Err(failed(cause)),
+    /// Fails unless these keys are refused a put beside the marks.
+    pub fn require_out_of_reach(&mut self, marks: &BucketUrl) -> Result<()> {
+        let marks = place::of_bucket(marks)?;
+        let known = self.guards.iter().position(|guard| guard.marks == marks).unwrap_or(self.guards.len());
+        if known == self.guards.len() {
+            self.guards.push(KeysGuard::new(marks, &self.bucket.url()?, self.keys.clone()));
         }
+        self.guards[known].require_out_of_reach()
     }
 
     pub fn names(&mut self) -> Result<Vec<String>> {
         self.bucket.call(&self.folder, TIME_LIMIT, async |s3, path| {
-            let found = s3.list_with_delimiter(Some(&path)).await.map_err(failed)?.objects;
+            let found = s3.list_with_delimiter(Some(&path)).await.map(Some).or_else(absent)?;
+            let found = found.ok_or(Error::BucketInHost)?.objects;
             Ok(found.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
         })
     }

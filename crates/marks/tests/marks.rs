@@ -8,8 +8,8 @@ use std::{
     thread,
 };
 
-use quorumwatch_marks::{Error, MarkStore, Version, require_chosen};
-use wire::{ClusterFile, Marks};
+use quorumwatch_marks::{Error, MarkStore, Shelf, Version, require_chosen};
+use wire::{ClusterFile, ClusterId, Marks};
 
 const SECRET: &str = "a-secret-key";
 const TOKEN: &str = "a-session-token";
@@ -36,9 +36,15 @@ fn folder_in(root: &Path) -> MarkStore {
 }
 
 /// A bucket on loopback that answers each request with what `answer` makes of its head.
-fn bucket(bundle: &Path, mut answer: impl FnMut(&str) -> (u16, String) + Send + 'static) -> MarkStore {
+fn bucket(bundle: &Path, answer: impl FnMut(&str) -> (u16, String) + Send + 'static) -> MarkStore {
+    let marks = format!("marks = \"{}/bucket/prefix\"", server(bundle, answer));
+    MarkStore::of(&local("bitcoin", &marks), bundle).unwrap()
+}
+
+/// Returns its URL, and gives the bundle keys for it.
+fn server(bundle: &Path, mut answer: impl FnMut(&str) -> (u16, String) + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let marks = format!("marks = \"http://{}/bucket/prefix\"", listener.local_addr().unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for stream in listener.incoming() {
             let (mut reader, mut head) = (BufReader::new(stream.unwrap()), String::new());
@@ -57,8 +63,18 @@ fn bucket(bundle: &Path, mut answer: impl FnMut(&str) -> (u16, String) + Send + 
     let keys = format!(
         "[default]\naws_access_key_id = id\naws_secret_access_key = {SECRET}\naws_session_token={TOKEN}"
     );
-    wire::write_private(&bundle.join("bucket-keys"), &keys).unwrap();
-    MarkStore::of(&local("bitcoin", &marks), bundle).unwrap()
+    for name in ["bucket-keys", "backup-keys"] {
+        wire::write_private(&bundle.join(name), &keys).unwrap();
+    }
+    url
+}
+
+fn shelf_at(server: &str, bundle: &Path) -> Shelf {
+    Shelf::new(&format!("{server}/backups").parse().unwrap(), ClusterId([7; 16]), bundle)
+}
+
+fn refusal(status: u16, code: &str) -> (u16, String) {
+    (status, format!("<Error><Code>{code}</Code></Error>"))
 }
 
 #[test]
@@ -163,7 +179,7 @@ fn with_no_keys_or_bad_ones_nothing_is_sent() {
     let root = tempfile::tempdir().unwrap();
     let (marks, keys) = (bucket(root.path(), |head| panic!("{head}")), root.path().join("bucket-keys"));
     for (text, cause) in [
-        ("[other]\naws_access_key_id = id\naws_secret_access_key = hidden", "has no keys"),
+        ("[one]\n[other]\naws_access_key_id = id\naws_secret_access_key = hidden", "the profile [default]"),
         ("[hidden", "not a credentials file"),
         ("AWS_ACCESS_KEY_ID=é\u{7}\nAWS_SECRET_ACCESS_KEY=hidden", "not ASCII"),
     ] {
@@ -171,6 +187,80 @@ fn with_no_keys_or_bad_ones_nothing_is_sent() {
         let said = marks.get("a").unwrap_err().to_string();
         assert!(said.contains(cause) && !said.contains("hidden"), "{said}");
     }
+}
+
+#[test]
+fn keys_are_read_as_people_save_them() {
+    let root = tempfile::tempdir().unwrap();
+    for text in [
+        "[default]\n# Ours.\naws_access_key_id = id # Since May.\naws_secret_access_key = s\naws_session_token = a#b;c",
+        "[only]\naws_access_key_id = \"id\"\naws_secret_access_key = 's'\naws_session_token = 'a#b;c' ; Quoted.",
+        "export AWS_ACCESS_KEY_ID=id\nexport AWS_SECRET_ACCESS_KEY=s\nexport AWS_SESSION_TOKEN=\"a#b;c\"",
+    ] {
+        let marks =
+            bucket(root.path(), |head| match head.contains("Credential=id/") && head.contains(": a#b;c\r") {
+                true => refusal(404, "NoSuchKey"),
+                false => refusal(403, "InvalidAccessKeyId"),
+            });
+        wire::write_private(&root.path().join("bucket-keys"), text).unwrap();
+        assert_eq!(marks.get("a").expect(text), None);
+    }
+}
+
+#[test]
+fn a_proxys_404_does_not_say_that_the_backup_has_no_copy() {
+    let root = tempfile::tempdir().unwrap();
+    let find = |body: &'static str| {
+        shelf_at(&server(root.path(), move |_| (404, body.to_owned())), root.path()).find("channels")
+    };
+    assert_eq!(find("<Code>NoSuchKey</Code>").unwrap(), None);
+    find("404 page not found").unwrap_err();
+}
+
+#[test]
+fn the_backups_requests_are_repeated_and_its_puts_have_checksums() {
+    let (root, mut statuses) = (tempfile::tempdir().unwrap(), [500].into_iter());
+    let server = server(root.path(), move |head| {
+        (statuses.next().unwrap_or(if head.contains("x-amz-checksum-") { 200 } else { 400 }), String::new())
+    });
+    shelf_at(&server, root.path()).upload("channels", tempfile::tempfile().unwrap().take(0)).unwrap();
+}
+
+#[test]
+fn keys_that_can_make_any_kind_of_put_beside_the_marks_are_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let judge = |answer: fn(&str) -> (u16, String)| {
+        let server = server(root.path(), answer);
+        shelf_at(&server, root.path()).require_out_of_reach(&format!("{server}/marks").parse().unwrap())
+    };
+    fn only_if(is_allowed: bool, status: u16) -> (u16, String) {
+        if is_allowed { (status, String::new()) } else { refusal(403, "AccessDenied") }
+    }
+    for verdict in [
+        judge(|head| only_if(head.contains("\nif-match"), 412)),
+        judge(|head| only_if(head.contains("\nif-none-match"), 200)),
+        judge(|head| only_if(!head.contains("\nif-"), 200)),
+    ] {
+        assert!(matches!(verdict, Err(Error::KeysReachMarks)), "{verdict:?}");
+    }
+    judge(|_| refusal(403, "AccessDenied")).unwrap();
+    judge(|_| refusal(404, "NoSuchBucket")).unwrap();
+    let unknown = judge(|_| (404, "404 page not found".to_owned())).unwrap_err();
+    assert!(unknown.to_string().contains("the bucket marks"), "{unknown}");
+}
+
+#[test]
+fn marks_under_another_name_are_sought_only_on_the_backups_server() {
+    let root = tempfile::tempdir().unwrap();
+    let elsewhere = format!("{}/marks", server(root.path(), |head| panic!("{head}"))).parse().unwrap();
+    let judge = |name: &'static str| {
+        let row = format!("<Key>{name}</Key><Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified>");
+        let list = format!("<ListBucketResult><Contents>{row}</Contents></ListBucketResult>");
+        shelf_at(&server(root.path(), move |_| (200, list.clone())), root.path())
+            .require_out_of_reach(&elsewhere)
+    };
+    assert!(matches!(judge("0123-4"), Err(Error::KeysReachMarks)));
+    judge("check-backup-keys").unwrap();
 }
 
 #[test]

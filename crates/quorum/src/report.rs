@@ -262,6 +262,8 @@ pub struct Vitals {
     /// Why its bundle, as it is now, would stop its next start.
     pub start_obstacle: Option<String>,
     pub mark_left_behind: Option<crate::LeftMark>,
+    /// As `marks` would spell it. A node checks its backup's keys against that.
+    pub marks_at: Option<String>,
 }
 
 /// Whether the node's writer reaches a replica.

@@ -65,7 +65,7 @@ pub fn at_hand(path: &Path, config: &ClientConfig, scratch: &Path) -> anyhow::Re
 pub fn fetch(url: &str, config: &ClientConfig, folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let parsed = BucketUrl::try_from(url.to_owned()).map_err(anyhow::Error::msg)?;
     let (id, cannot_read) = (config.identity.cluster, || format!("cannot read the bucket {url}"));
-    let mut shelf = marks::Shelf::new(&parsed, id, &config.cluster, &config.bundle);
+    let mut shelf = marks::Shelf::new(&parsed, id, &config.bundle);
     let mut names = shelf.names().with_context(cannot_read)?;
     names.retain(|name| name.starts_with(BACKUP_PREFIX));
     ensure!(!names.is_empty(), "the bucket {url} has no backup of cluster {id}");
@@ -73,6 +73,10 @@ pub fn fetch(url: &str, config: &ClientConfig, folder: &Path) -> anyhow::Result<
     let download = |name: &String| {
         let (draft, path) = (tempfile::NamedTempFile::new_in(folder)?, folder.join(name));
         shelf.download(name, draft.path()).with_context(cannot_read)?;
+        // From an earlier run that failed halfway.
+        if path.exists() && fs::read(&path)? == fs::read(draft.path())? {
+            return Ok(path);
+        }
         draft.as_file().sync_all()?;
         draft
             .persist_noclobber(&path)

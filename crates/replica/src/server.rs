@@ -168,7 +168,8 @@ impl Server {
             Time::ZERO,
             Date::of(SystemTime::now()),
         );
-        if marks.is_some() {
+        if let Some(marks) = &marks {
+            machine.set_marks_at(marks.place().to_string());
             machine.set_marks(config.cluster.mark_every);
         }
         machine.take_place(config.placement(), roster.clone());

@@ -11,7 +11,7 @@ use bitcoin::Network;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::ClusterFile;
+use crate::{ClusterFile, REPLICAS};
 
 const KEYS_FILE: &str = "bucket-keys";
 const BESIDE_THE_BUNDLES: &str = "../marks";
@@ -83,6 +83,13 @@ impl FromStr for BucketUrl {
 }
 
 impl BucketUrl {
+    /// Whether one of these separate machines runs the bucket, so that its image would take the marks along.
+    pub fn is_on_one_of(&self, hosts: &[&str]) -> bool {
+        let endpoint = self.endpoint.as_deref().and_then(|endpoint| Url::parse(endpoint).ok());
+        let is_ours = |host| is_own(host) || hosts.iter().any(|ours| ours.eq_ignore_ascii_case(host));
+        !are_one_machine(hosts) && endpoint.as_ref().and_then(Url::host_str).is_some_and(is_ours)
+    }
+
     /// The same bucket and prefix on that server. `None` unless that is a plain URL of HTTP's.
     pub fn at(&self, endpoint: &str, region: &str) -> Option<Self> {
         let (endpoint, Self { bucket, prefix, .. }) = (endpoint.trim_end_matches('/'), self);
@@ -138,7 +145,7 @@ impl From<Marks> for String {
 impl ClusterFile {
     /// Where the member with that bundle keeps its marks. Off mainnet, a cluster on one machine has a folder unasked.
     pub fn marks_in(&self, bundle: &Path) -> Option<Marks> {
-        let unasked = self.network != Network::Bitcoin && self.is_on_one_machine();
+        let unasked = self.network != Network::Bitcoin && are_one_machine(&self.hosts());
         match self.marks.clone().or_else(|| unasked.then(|| Marks::Folder(BESIDE_THE_BUNDLES.into())))? {
             Marks::Folder(folder) => Some(Marks::Folder(bundle.join(folder))),
             marks => Some(marks),
@@ -149,17 +156,13 @@ impl ClusterFile {
         bundle.join(self.bucket_keys_file.as_deref().unwrap_or(Path::new(KEYS_FILE)))
     }
 
-    /// Whether one of five separate machines runs that bucket, so that its image would take the marks along.
-    pub fn hosts_bucket(&self, url: &BucketUrl) -> bool {
-        let endpoint = url.endpoint.as_deref().and_then(|endpoint| Url::parse(endpoint).ok());
-        let is_ours = |host| is_own(host) || self.replicas.iter().any(|entry| entry.address.host() == host);
-        !self.is_on_one_machine() && endpoint.as_ref().and_then(Url::host_str).is_some_and(is_ours)
+    pub fn hosts(&self) -> [&str; REPLICAS] {
+        self.replicas.each_ref().map(|entry| entry.address.host())
     }
+}
 
-    fn is_on_one_machine(&self) -> bool {
-        let hosts = self.replicas.each_ref().map(|entry| entry.address.host());
-        hosts.into_iter().all(is_own) || hosts.iter().all(|host| *host == hosts[0])
-    }
+fn are_one_machine(hosts: &[&str]) -> bool {
+    hosts.iter().copied().all(is_own) || hosts.iter().all(|host| *host == hosts[0])
 }
 
 pub(crate) fn is_own(host: &str) -> bool {

@@ -3,8 +3,8 @@
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
-    io::{self, BufWriter, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    io::{self, BufWriter, ErrorKind, Seek, Write},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -25,6 +25,23 @@ pub(super) struct BackupFile {
     /// After this process last read or wrote it.
     length: Option<u64>,
     was_mended: bool,
+    /// How often a reading has missed lines that were held before.
+    losses: u64,
+}
+
+/// The file is only ever appended to or replaced, so its inode and length stand for its contents.
+pub(super) type Edition = (u64, u64);
+
+pub(super) fn edition_at(path: &Path) -> io::Result<Edition> {
+    fs::metadata(path).map(|found| (found.ino(), found.len()))
+}
+
+/// The sound lines, in a file of their own.
+pub(super) struct Snapshot {
+    pub lines: File,
+    pub edition: Edition,
+    /// If an earlier snapshot has the same number, this one lacks only those of its lines that are obsolete.
+    pub losses: u64,
 }
 
 /// Hashes of a channel's last two lines, which for a million channels take far less memory than the lines.
@@ -57,6 +74,7 @@ impl BackupFile {
             held: FxHashMap::default(),
             length: None,
             was_mended: false,
+            losses: 0,
         }
     }
 
@@ -119,6 +137,17 @@ impl BackupFile {
         add(&mut lines)
     }
 
+    pub fn snapshot(&mut self) -> anyhow::Result<Snapshot> {
+        let (mut lines, mut edition) = (tempfile::tempfile()?, Edition::default());
+        self.locked(|this| {
+            this.read_and_mend(&[])?;
+            edition = edition_at(&this.path)?;
+            this.write_held(&lines)
+        })?;
+        lines.rewind()?;
+        Ok(Snapshot { lines, edition, losses: self.losses })
+    }
+
     /// Reads every line. Makes the file if it is missing, and writes it anew if it is damaged.
     pub fn tidy(&mut self) -> Result<(), BackupError> {
         self.was_mended = false;
@@ -153,7 +182,7 @@ impl BackupFile {
 
     fn read_and_mend(&mut self, obsolete: &[ChannelId]) -> io::Result<()> {
         let (mut lines, mut damaged, mut has_origin) = (0, 0, false);
-        self.held.clear();
+        let before = std::mem::take(&mut self.held);
         let read = format::read(&self.path.clone(), |_, line| {
             match line {
                 Some(Line::Origin(origin)) if origin != self.origin => {
@@ -170,6 +199,13 @@ impl BackupFile {
             }
             Ok(())
         });
+        let is_kept = |(id, was): (ChannelId, Held)| {
+            let now = self.held.get(&id).copied().unwrap_or_default();
+            now.funding.is_some() >= was.funding.is_some() && now.peer.is_some() >= was.peer.is_some()
+        };
+        if !before.into_iter().all(is_kept) {
+            (self.losses, self.was_mended) = (self.losses + 1, true);
+        }
         read.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
         obsolete.iter().for_each(|id| _ = self.held.remove(id));
         let needed = self.held.values().flat_map(|held| [held.funding, held.peer]).flatten().count();
@@ -194,10 +230,16 @@ impl BackupFile {
     fn rewrite(&self) -> io::Result<()> {
         // A fixed name, so that crashes leave at most one. A first file needs none, which could trip whoever copies the folder.
         let name = if self.path.exists() { self.folder.join("draft") } else { self.path.clone() };
-        let mut draft = BufWriter::new(
-            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&name)?,
-        );
-        wire::inherit_owner(draft.get_ref(), None)?;
+        let draft = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&name)?;
+        wire::inherit_owner(&draft, None)?;
+        self.write_held(&draft)?;
+        draft.sync_all()?;
+        fs::rename(&name, &self.path)?;
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn write_held(&self, to: &File) -> io::Result<()> {
+        let mut draft = BufWriter::new(to);
         writeln!(draft, "{}", Line::Origin(self.origin.clone()))?;
         let mut wanted = self.held.clone();
         format::read(&self.path, |_, line| {
@@ -207,9 +249,10 @@ impl BackupFile {
             };
             line.filter(is_wanted).map_or(Ok(()), |line| writeln!(draft, "{line}"))
         })?;
-        draft.into_inner()?.sync_all()?;
-        fs::rename(&name, &self.path)?;
-        File::open(&self.folder)?.sync_all()
+        match wanted.values().all(|held| held.funding.or(held.peer).is_none()) {
+            true => draft.flush(),
+            false => Err(io::Error::other("it has lost lines while it was read")),
+        }
     }
 }
 
@@ -313,6 +356,25 @@ mod tests {
         file.forget(&[ChannelId(3)]).unwrap();
         assert_eq!(ids(&file), [1, 2]);
         assert_eq!(Backup::load(&file.path).unwrap().peers, [(ChannelId(2), "bob at home".into())].into());
+    }
+
+    #[test]
+    fn a_snapshot_has_only_sound_lines_and_tells_of_lost_ones() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = filled(folder.path());
+        let first = file.snapshot().unwrap().losses;
+        file.add(&[opening(4)]).unwrap();
+        file.forget(&[ChannelId(3), ChannelId(4)]).unwrap();
+        assert_eq!(file.snapshot().unwrap().losses, first);
+
+        fs::write(&file.path, fs::read_to_string(&file.path).unwrap().replace("bob", "rob")).unwrap();
+        let damaged = file.snapshot().unwrap();
+        assert!(damaged.losses > first && file.may_have_lost_lines());
+        assert_eq!(io::read_to_string(damaged.lines).unwrap().lines().count(), 3);
+
+        fs::remove_dir_all(&file.folder).unwrap();
+        file.add(&[opening(5)]).unwrap();
+        assert!(file.snapshot().unwrap().losses > damaged.losses);
     }
 
     #[test]

@@ -81,6 +81,7 @@ impl Keeper {
         folder: &Path,
         origin: Origin,
         shelf: Option<marks::Shelf>,
+        marks_in_file: Option<wire::Marks>,
     ) -> std::io::Result<Self> {
         let work = Work {
             unwritten: Vec::new(),
@@ -90,7 +91,8 @@ impl Keeper {
             is_stopping: false,
         };
         let cluster = Source(Arc::downgrade(client), crate::NodeId::named(&origin.node));
-        let offsite = shelf.map(|shelf| Offsite::new(shelf, origin.file_name()));
+        let offsite =
+            shelf.map(|shelf| Offsite::new(shelf, origin.file_name(), cluster.clone(), marks_in_file));
         let file = Mutex::new(BackupFile::new(folder, origin));
         let checker = Checker { cluster, refresh_at: Instant::now(), doubtful: Vec::new() };
         let (work, checker) = (Mutex::new(work), Mutex::new(Some(checker)));

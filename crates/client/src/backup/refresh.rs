@@ -10,7 +10,8 @@ use std::{
 
 use channel::{ChannelId, Invalid};
 use parking_lot::Mutex;
-use quorum::{Birth, Refusal};
+use quorum::{Birth, Refusal, Status, replicas};
+use tokio::time::{Instant, timeout_at};
 use writer::{Operation, Reply};
 
 use super::{BackupError, Origin, file::BackupFile, format::Line};
@@ -19,13 +20,26 @@ use crate::{Error, NodeId, Operator, Pending, operator::LIST_PAGE, thread::Handl
 /// With the pause, at most 25,000 channels a second are listed and 1,600 read, which leaves updates their turn.
 const READS_AT_ONCE: usize = 32;
 const PAUSE: Duration = Duration::from_millis(20);
+const WAIT_FOR_STATUSES: Duration = Duration::from_secs(2);
 
 /// It keeps no client alive.
+#[derive(Clone)]
 pub(super) struct Source(pub Weak<Handle>, pub NodeId);
 
 impl Source {
     fn ask<T>(&self, question: impl FnOnce(&Operator) -> Pending<T>) -> Result<Pending<T>, Error> {
         Ok(question(&Operator::on(self.0.upgrade().ok_or(Error::Stopped)?).of_node(self.1)))
+    }
+
+    /// Of the replicas that answer soon. To be called on one of the backups' threads.
+    pub fn statuses(&self) -> Vec<Status> {
+        let asked =
+            Vec::from_iter(replicas().flat_map(|replica| self.ask(|cluster| cluster.status_of(replica))));
+        let (runtime, deadline) = (tokio::runtime::Handle::current(), Instant::now() + WAIT_FOR_STATUSES);
+        asked
+            .into_iter()
+            .filter_map(|status| runtime.block_on(timeout_at(deadline, status)).ok()?.ok())
+            .collect()
     }
 
     pub fn refresh(&self, file: &Mutex<BackupFile>) -> Result<(), BackupError> {

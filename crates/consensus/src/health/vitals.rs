@@ -12,9 +12,14 @@ pub(crate) struct Pulses {
     clock: Option<u64>,
     pub start_obstacle: Option<String>,
     mark_left_behind: Option<LeftMark>,
+    marks_at: Option<String>,
 }
 
 impl crate::Replica {
+    pub fn set_marks_at(&mut self, place: String) {
+        self.pulses.marks_at = Some(place);
+    }
+
     pub fn set_mark_left_behind(&mut self, mark: Option<LeftMark>) {
         self.pulses.mark_left_behind = mark;
     }
@@ -46,6 +51,7 @@ impl Pulses {
             clock: self.clock,
             start_obstacle: self.start_obstacle.clone(),
             mark_left_behind: self.mark_left_behind.clone(),
+            marks_at: self.marks_at.clone(),
         }
     }
 }

@@ -46,6 +46,13 @@ fn check_refuses_a_mainnet_file_of_an_earlier_release() {
 }
 
 #[test]
+fn a_pool_on_mainnet_takes_no_bucket_on_loopback() {
+    let folder = tempfile::tempdir().unwrap();
+    init(folder.path(), "pool init", "marks = \"http://127.0.0.1:1/marks\"", |layout| layout)
+        .fails_with("own machine");
+}
+
+#[test]
 fn a_unit_lets_its_replica_write_a_folder_of_marks() {
     let unit_of = |command, unit, marks, edit: fn(String) -> String| {
         let folder = tempfile::tempdir().unwrap();

@@ -175,7 +175,7 @@ fn init(dir: &Path, file: &Path, cells: u16, reserve: &Reserve) -> Result<()> {
 pub(super) fn create(dir: &Path, layout: Layout, cells: u16) -> Result<Folder> {
     let mut folder = Folder::create(dir, layout)?;
     init::require_guarded_sweep(&folder.layout().cluster_file()?)?;
-    marks::require_chosen(&folder.layout().cluster_file()?, systemd::HOST_BUNDLE.as_ref())?;
+    judge_marks(folder.layout())??;
     (0..cells).try_for_each(|_| folder.add_cell(None).map(drop))?;
     folder.save(None).map(|_| folder)
 }
@@ -190,12 +190,21 @@ fn file_of(cell: &Path) -> Result<ClusterFile> {
     Ok(ClusterFile::load(&cell.join("replica0").join(CLUSTER_FILE))?)
 }
 
+fn judge_marks(layout: &Layout) -> Result<marks::Result<()>> {
+    let hosts = Vec::from_iter(layout.hosts.iter().map(|host| host.address.as_str()));
+    Ok(marks::require_chosen_beside(&hosts, &layout.cluster_file()?, systemd::HOST_BUNDLE.as_ref()))
+}
+
 impl At {
     async fn change<T>(&self, change: impl FnOnce(&mut Folder, Option<&Overview>) -> Result<T>) -> Result<T> {
         let mut folder = Folder::open(&self.dir)?;
         init::require_guarded_sweep(&folder.layout().cluster_file()?)?;
         let running = self.running(&folder).await.context("nothing was changed")?;
         let outcome = change(&mut folder, running.as_ref())?;
+        // A pool from before the marks has none yet.
+        if let Err(cause @ marks::Error::OwnBucket) = judge_marks(folder.layout())? {
+            return Err(cause.into());
+        }
         let changed = Vec::from_iter(folder.save(running.as_ref())?);
         write_units(&folder)?;
         match changed.is_empty() {

@@ -1,6 +1,6 @@
 //! What to say of the replicas' disks.
 
-use quorum::{DiskStatus, MAJORITY, Status, Trust};
+use quorum::{DiskStatus, MAJORITY, REPLICAS, Status, Trust};
 
 use crate::text::{count, grouped};
 
@@ -79,5 +79,14 @@ pub fn awaited(answered: &[&Status]) -> Option<(Vec<u8>, &'static [&'static str]
     let stopped = trusted.iter().filter(|status| !status.disk.takes_updates()).map(|status| status.replica);
     let advice =
         &["Their disks are full or hang. Updates resume by themselves once three replicas can write."];
-    (trusted.len() >= MAJORITY).then(|| (stopped.collect(), &advice[..]))
+    if trusted.len() >= MAJORITY {
+        return Some((stopped.collect(), advice));
+    }
+    let hung =
+        Vec::from_iter(answered.iter().filter(|status| status.disk.is_hung).map(|status| status.replica));
+    let advice = &[
+        "The rejoin needs all five, and a disk that hangs or takes no write holds it up.",
+        "Mend that disk, or start its replica on an empty one.",
+    ];
+    (answered.len() == REPLICAS && !hung.is_empty()).then_some((hung, advice))
 }
