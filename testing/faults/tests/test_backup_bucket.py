@@ -26,12 +26,14 @@ def test_the_copy_outlasts_the_nodes_host_and_then_the_cluster(cleanup: ExitStac
     server = Server(cleanup)
     marks = Bucket(cleanup, server)
     assert server.call("PUT", f"/{BACKUPS}")[0] == 200
-    url = f"http://{marks.link.address}/{BACKUPS}/of/ours"
+    url = f"http://{server.address}/{BACKUPS}/of/ours"
 
     def edit(cluster: Cluster) -> None:
+        # Only the replicas know where the marks are, and they have another name for the server.
+        marks.give_to(cluster)
         for name in (NODE, "operator"):
             file = cluster.bundle(name) / "cluster.toml"
-            file.write_text(f'marks = "{marks.url}"\nbackup = "{url}"\n{file.read_text()}')
+            file.write_text(f'backup = "{url}"\n{file.read_text()}')
         give_keys(cluster.bundle("operator"))
         give_keys(cluster.bundle(NODE), KEY_ID, SECRET)
 
@@ -47,6 +49,11 @@ def test_the_copy_outlasts_the_nodes_host_and_then_the_cluster(cleanup: ExitStac
     assert "has no backup" in cluster.command("backup", "verify", url).stderr
     give_keys(cluster.bundle(NODE))
     until(lambda: holds("1 channel, 1 with the peer named"), "the first copy")
+
+    # A file that is lost under the running node does not take the copy with it.
+    shutil.rmtree(backup_of(cluster).parent)
+    until(lambda: any(cluster.bundle(NODE).glob("backup/channels-*")), "a new file")
+    until(lambda: "bob@example.com" in backup_of(cluster).read_text(), "the name from the bucket")
 
     # On a new host, the cluster gives back the channel, and only the bucket the peer's name.
     cluster.end("gateway")

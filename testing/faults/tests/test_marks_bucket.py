@@ -1,6 +1,7 @@
 """Marks in a real S3 server: whatever befalls the bucket stops no running replica, and lets no old image serve."""
 
 import os
+import re
 import subprocess
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -13,11 +14,11 @@ from faults.rig import scenes
 from faults.rig.bucket import SECRET, Bucket, Server, needs_weed, set_marks, write_keys
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
-from faults.rig.disks import swap_disk
-from faults.rig.pool import WAIT, Cell, Node, Pool
+from faults.rig.disks import back_up, swap_disk
+from faults.rig.pool import WAIT, Cell, Node, Pool, is_running, members_of
 from faults.rig.restores import back_up_all, closes, require_nothing_revoked, restore_all
 from faults.rig.verdict import require
-from faults.rig.waiting import never, until
+from faults.rig.waiting import PATIENCE, never, until
 
 pytestmark = needs_weed
 
@@ -193,6 +194,85 @@ def test_new_keys_need_no_restart(cluster: Cluster, bucket: Bucket) -> None:
     until(lambda: "403" in cluster.command("status").stdout, "the refusal of the key")
     write_keys(cluster.bundle(1))
     cluster.await_marks()
+
+
+def test_a_stop_waits_for_its_last_mark_or_says_that_it_has_none(cluster: Cluster, bucket: Bucket) -> None:
+    first, second = cluster.processes["replica0"], cluster.processes["replica1"]
+    bucket.link.is_cut = True
+    first.terminate()
+    require(first.wait(PATIENCE) != 0, "the exit status hides that the last mark is missing")
+    require("without its last mark" in cluster.log("replica0"), "the log hides it")
+
+    def mark() -> list[bytes]:
+        return [body for key, body in bucket.contents().items() if key.endswith("-1")]
+
+    before = mark()
+    second.terminate()
+    until(lambda: "stopping" in cluster.log("replica1"), "the stop")
+    bucket.link.is_cut = False
+    require(second.wait(PATIENCE) == 0 and mark() != before, "the last mark is not tried again")
+
+
+def test_a_change_of_the_endpoints_variable_voids_the_old_marks(cleanup: ExitStack, bucket: Bucket) -> None:
+    other = Bucket(cleanup, Server(cleanup))
+
+    def point_at(cluster: Cluster, server: Server) -> None:
+        set_marks(cluster, f"s3://{bucket.name}/{bucket.prefix}")
+        for replica in ALL:
+            write_keys(cluster.bundle(replica))
+            cluster.env[f"replica{replica}"] = {"AWS_ENDPOINT_URL": f"http://{server.address}"}
+
+    cluster = Cluster(cleanup, edit=lambda new: point_at(new, bucket.server))
+    channel = Channel(cluster)
+    cluster.await_marks()
+    cluster.kill(*ALL)
+    for replica in ALL:
+        back_up(cluster, replica, "backup")
+    point_at(cluster, other.server)
+    cluster.start(*ALL)
+    require_service(channel)
+
+    cluster.end("gateway")
+    cluster.kill(*ALL, power_cut=True)
+    point_at(cluster, bucket.server)
+    for replica in ALL:
+        swap_disk(cluster, replica, "real", "backup", with_witness=True)
+    cluster.start(*ALL)
+    require_wait_for_attest(cluster)
+
+
+def test_a_pools_shutdown_ends_the_replicas_before_the_network(cleanup: ExitStack, bucket: Bucket) -> None:
+    """The test stands in for systemd, and for the kernel's list of a control group's processes."""
+    pool = Pool(cleanup)
+    pool.create([pool.host_table(host) for host in ALL], cells=1)
+    agent = (pool.host(0) / "quorumwatch-agent.service").read_text()
+    (name,) = set(re.findall(r"^Wants=(\S+\.service)$", agent, re.MULTILINE)) or [""]
+    require(name and f"\nAfter={name}\n" in agent, "no unit stops after the agent")
+    unit = (pool.host(0) / name).read_text()
+    require("\nAfter=network-online.target" in unit, "the network may go first")
+    layout = pool.home / "pool.toml"
+    layout.write_text(layout.read_text().replace("[settings]", f'[settings]\nmarks = "{bucket.url}"'))
+    pool.offline("pool", "renew")
+    for host in ALL:
+        write_keys(pool.host(host))
+    pool.boot(len(ALL))
+    pool.must("pool", "bootstrap", "--wait", WAIT)
+    pool.settle()
+
+    pool.stop_agents(0)
+    group = pool.memory / "host0" / "cgroup"
+    (command,) = re.findall(r"^ExecStop=(.*)$", unit, re.MULTILINE)
+    command = re.sub(r"/sys/fs/cgroup/\S+", str(group), command).replace("$$", "$")
+    stop = subprocess.Popen(["/bin/sh", "-c", f"exec {command}"])
+    cleanup.callback(stop.wait)
+    cleanup.callback(stop.kill)
+    until(lambda: not any(map(is_running, members_of(pool.processes["host0"].pid))), "the replica's end")
+    log = (pool.folder / "cell0.0.0.log").read_text()
+    require("stopped" in log and "without its last mark" not in log, "the replica did not stop cleanly")
+    require(stop.poll() is None, "the unit does not wait for its group to be empty")
+    for listed in group.glob("*/cgroup.procs"):
+        listed.write_text("")
+    assert stop.wait(PATIENCE) == 0
 
 
 def test_a_pools_cells_share_a_bucket_and_a_successor_takes_its_slots_mark(

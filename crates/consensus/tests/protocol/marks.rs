@@ -360,7 +360,9 @@ fn an_image_that_resumed_ahead_of_its_mark_needs_the_operators_word() {
     attest_unread(&mut bench, &disks, &[0, 1, 2]);
     assert_eq!(bench.trusted(), NONE);
     bench.decide(0, Decision::Dismiss { run: bench.status(0).recovery.run.unwrap() });
+    bench.wait(2_000);
     bench.restore(0, Disk::default());
+    bench.wait(2_000);
     bench.replace(0);
     bench.wait_until(|bench| bench.trusted() == ALL);
     assert_eq!(bench.close(1, A), Ok(1));
