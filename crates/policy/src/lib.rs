@@ -5,6 +5,7 @@ mod admission;
 mod ended_offers;
 mod fee_room;
 mod ledger;
+mod margins;
 mod mass_close;
 mod parts;
 mod prices;
@@ -14,6 +15,7 @@ pub use admission::{BYTES_PER_PAST_HTLC, Limits, Node, OverLimit, Undefended, ad
 pub use ended_offers::EndedOffers;
 pub use fee_room::{FeeRoom, for_a_spike};
 pub use ledger::Ledger;
+pub use margins::{CLAIM_BLOCKS, GRACE_BLOCKS, LEAST_BLOCKS_TO_SETTLE};
 pub use mass_close::MassClose;
 pub use parts::{Demand, Draw, allot, guaranteed_sat, in_proportion, max_min_parts};
 pub use prices::{HtlcBatch, Prices};

@@ -30,9 +30,6 @@ const PROMISE_LASTS: Duration = Duration::from_secs(2);
 /// A smaller HTLC may be trimmed, so that no step ever lists it.
 const SURELY_LISTED_SAT: u64 = 1_000;
 
-/// One for the close, and one for the claim.
-const BLOCKS_TO_CLAIM: u32 = 2;
-
 /// As many as steps may wait.
 const MAX_QUESTIONS: usize = 16_384;
 
@@ -141,8 +138,8 @@ impl Forwards {
         if is_forward && htlcs.iter().any(|htlc| self.outlooks.is_closed(prefix(&htlc.payment_hash))) {
             return Verdict::Refused(Undefended::IncomingClosed);
         }
-        let too_late = self.height.map(|height| if is_forward { height } else { height + BLOCKS_TO_CLAIM });
-        if htlcs.iter().any(|htlc| Some(htlc.cltv_expiry) <= too_late) {
+        let least_blocks = if is_forward { 1 } else { policy::LEAST_BLOCKS_TO_SETTLE };
+        if htlcs.iter().any(|htlc| Some(htlc.cltv_expiry) < self.height.map(|height| height + least_blocks)) {
             return Verdict::Refused(Undefended::Expired);
         }
         let may_wait = now < since + LONGEST_WAIT;

@@ -1,6 +1,7 @@
 //! When a channel has to close, and how long each kind of claim may take. All in blocks.
 
 use channel::{ANCHOR_SAT, ChannelState, Commitment, Direction, Htlc, PaymentHash, added};
+use policy::CLAIM_BLOCKS;
 use quorum::Channel;
 use rustc_hash::FxHashSet;
 
@@ -19,8 +20,6 @@ pub(crate) const PROMPT: u32 = 6;
 pub(crate) const PENALTY: u32 = 3;
 /// A claim by preimage aims to confirm this long before the counterparty can time it out.
 pub(crate) const PREIMAGE_MARGIN: u32 = 3;
-/// One block for the commitment, and one for that claim.
-const CLAIM_BLOCKS: u32 = 2;
 /// For outputs that nobody else can take.
 pub(crate) const LEISURELY: u32 = 144;
 /// For our commitment, should a reorg undo another close. That close usually just confirms again.

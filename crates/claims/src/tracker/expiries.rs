@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use channel::{ChannelName, Direction, Htlc, PastHtlc};
+use policy::GRACE_BLOCKS;
 use quorum::{Channel, Intent, MAJORITY, Time};
 
 use self::ages::Ages;
@@ -23,10 +24,9 @@ use crate::tracker::deadlines::{
 };
 use crate::tracker::index::Arrival;
 
-/// A payer chooses an HTLC's expiry, so it may be due as it arrives. The node gets this long to resolve it.
+/// A payer chooses an HTLC's expiry, so it may be due as it arrives. The node gets this long to resolve it, or
+/// [`GRACE_BLOCKS`].
 pub(super) const GRACE: Duration = Duration::from_secs(10);
-/// Or this many blocks. One would not do: a payer can keep some HTLC pending until a block comes.
-const GRACE_BLOCKS: u32 = 2;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// Ample for ten thousand freezes.
 const FREEZE_PATIENCE: Duration = Duration::from_secs(20);

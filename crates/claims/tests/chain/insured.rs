@@ -644,7 +644,7 @@ fn a_payment_needs_blocks_for_its_close_and_its_claim_but_no_hash_of_its_own() {
     world.receive(closed, 0..1);
     world.close(&[closed], 6);
     world.wait(2_000);
-    let answers = [2, 3]
+    let answers = [4, 5]
         .map(|blocks| cause(world.run(Operation::MaySettle(vec![world.htlc(Received, 0, 300_000, blocks)]))));
     assert_eq!(answers, [Some(Undefended::Expired), None]);
 }
