@@ -340,7 +340,7 @@ impl Desk {
             Event::HtlcUnclaimed { htlc, .. } => {
                 let text = format!(
                     "the HTLC with the hash {} has expired, and its {} sat are not worth claiming. LDK keeps its \
-                     payment pending. Take that for failed, at the risk of this amount",
+                     payment pending. Unless it has been paid, take it for failed, at the risk of this amount",
                     PaymentHash(htlc.payment_hash.0),
                     htlc.claimable_sat
                 );

@@ -314,7 +314,7 @@ impl Engine {
         for claim in claims {
             let sighting = sightings.next();
             if let Some((id, sighting)) = claim.key.channel.zip(sighting.as_ref()) {
-                self.saw_preimages(id, &sighting.shown);
+                self.saw_inputs(&sighting.shown);
                 self.cede_htlcs(id, sighting);
             }
             let draft = if let Some((mut sighting, market)) = sighting.zip(market) {

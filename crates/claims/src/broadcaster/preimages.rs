@@ -24,7 +24,6 @@ const TRANSACTIONS_PER_ROUND: usize = 32;
 /// What is or may be an HTLC that we offered, on a confirmed commitment, whose preimage has not been seen.
 #[derive(Clone, Copy)]
 pub(crate) struct Offered {
-    channel: ChannelName,
     outpoint: OutPoint,
     /// The last spender that was read.
     read: Option<Txid>,
@@ -42,26 +41,20 @@ pub(crate) struct PreimageWatch {
 pub(crate) struct Reading {
     txid: Txid,
     spent: Vec<Offered>,
-    shown: Vec<Preimage>,
-    /// What each spent output's script proves to be its preimage.
-    opened: Vec<(ChannelName, Preimage)>,
+    shown: Vec<TxIn>,
 }
 
 /// The preimage by which it spends an HTLC. That takes no record, since the HTLC's script holds the hash.
-pub(crate) fn opening(transaction: &Transaction, spent: OutPoint) -> Option<Preimage> {
-    opening_of(transaction.input.iter().find(|input| input.previous_output == spent)?)
-}
-
 pub(crate) fn opening_of(TxIn { witness, .. }: &TxIn) -> Option<Preimage> {
     let preimage = Preimage(witness.second_to_last()?.try_into().ok()?);
     let hash = hash160::Hash::hash(&preimage.0).to_byte_array();
     witness.last()?.windows(hash.len()).any(|part| part == hash).then_some(preimage)
 }
 
-/// Everything in its witnesses that has a preimage's length.
-pub(crate) fn shown_by(transaction: &Transaction) -> impl Iterator<Item = Preimage> {
-    let items = transaction.input.iter().flat_map(|input| &input.witness);
-    items.filter_map(|item| item.try_into().ok().map(Preimage))
+/// Its inputs that have what may be a preimage.
+pub(crate) fn shown_by(transaction: &Transaction) -> impl Iterator<Item = TxIn> {
+    let may_open = |input: &&TxIn| input.witness.second_to_last().is_some_and(|item| item.len() == 32);
+    transaction.input.iter().filter(may_open).cloned()
 }
 
 pub(crate) fn read_spenders(node: &dyn Node, outputs: Vec<Offered>) -> Result<Vec<Reading>, Error> {
@@ -77,9 +70,7 @@ pub(crate) fn read_spenders(node: &dyn Node, outputs: Vec<Offered>) -> Result<Ve
     let found = unread.into_values().zip(node.mempool_transactions(&samples)?);
     let readings = found.filter_map(|(spent, transaction)| {
         let transaction = transaction?;
-        let opened = spent.iter().filter_map(|it| Some((it.channel, opening(&transaction, it.outpoint)?)));
-        let (opened, shown) = (opened.collect(), shown_by(&transaction).collect());
-        Some(Reading { txid: transaction.compute_txid(), spent, shown, opened })
+        Some(Reading { txid: transaction.compute_txid(), spent, shown: shown_by(&transaction).collect() })
     });
     Ok(readings.collect())
 }
@@ -105,14 +96,11 @@ impl Engine {
         *next_round = self.now + ROUND_EVERY;
         let outputs = laps.take(self.now, OUTPUTS_PER_ROUND, || {
             let mut outputs = VecDeque::new();
-            for (&channel, case) in &self.channels.cases {
+            for case in self.channels.cases.values() {
                 let outpoints = unrevealed(case).map(|(outpoint, _)| outpoint).chain(case.unlisted());
                 let unspent = outpoints.filter(|at| !matches!(case.fates.get(at), Some(Fate::Spent(_))));
-                outputs.extend(unspent.map(|outpoint| Offered {
-                    channel,
-                    outpoint,
-                    read: read.get(&outpoint).copied(),
-                }));
+                outputs
+                    .extend(unspent.map(|outpoint| Offered { outpoint, read: read.get(&outpoint).copied() }));
             }
             *read = outputs.iter().filter_map(|output| Some((output.outpoint, output.read?))).collect();
             outputs
@@ -125,28 +113,29 @@ impl Engine {
 
     pub(crate) fn spenders_read(&mut self, readings: Result<Vec<Reading>, Error>) {
         self.attempts.preimage_watch.is_out = false;
-        for Reading { txid, spent, shown, opened } in readings.into_iter().flatten() {
+        for Reading { txid, spent, shown } in readings.into_iter().flatten() {
             self.attempts.preimage_watch.read.extend(spent.iter().map(|output| (output.outpoint, txid)));
-            for channel in spent.iter().map(|output| output.channel).collect::<BTreeSet<_>>() {
-                self.saw_preimages(channel, &shown);
-            }
-            for (channel, preimage) in opened {
-                if self.reveal(channel, preimage) {
-                    self.tell(&Gossip::Preimages(channel, vec![preimage]));
+            self.saw_inputs(&shown);
+        }
+    }
+
+    /// Each pays only the output that it spends. The others are told at once, as their nodes may never see it.
+    pub(crate) fn saw_inputs(&mut self, inputs: &[TxIn]) {
+        let mut paid = BTreeMap::<_, Vec<_>>::new();
+        for input in inputs {
+            let spent = input.previous_output;
+            for id in Vec::from_iter(self.channels.watched.channels(spent)) {
+                let case = self.channels.cases.get(&id).filter(|case| case.spend.txid == spent.txid);
+                let opened = case.and_then(|case| case.closure.as_ref()?.opened_by(input));
+                if let Some(preimage) = opened.and_then(|opened| self.take_opening(id, opened)) {
+                    paid.entry(id).or_default().push(preimage);
                 }
             }
         }
+        paid.into_iter().for_each(|(id, preimages)| self.tell(&Gossip::Preimages(id, preimages)));
     }
 
-    /// The others are told at once, as their nodes may never see the transaction.
-    pub(crate) fn saw_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) {
-        let preimages = self.take_preimages(channel, shown);
-        if !preimages.is_empty() {
-            self.tell(&Gossip::Preimages(channel, preimages));
-        }
-    }
-
-    /// The replica that saw them has checked them, against a record or a script that this one may lack.
+    /// The sender has seen the peer spend an output of this close with each, which this replica may be unable to list.
     pub(crate) fn hear_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) {
         if self.channels.incomplete.contains(&channel) {
             shown.iter().for_each(|preimage| _ = self.reveal(channel, *preimage));
@@ -155,20 +144,18 @@ impl Engine {
         }
     }
 
-    /// Returns those that were new, and open an HTLC that we offered on this channel.
-    pub(crate) fn take_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) -> Vec<Preimage> {
-        let Some(case) = self.channels.cases.get(&channel).filter(|_| !shown.is_empty()) else {
-            return Vec::new();
-        };
-        // They may be from another channel's input. Only an HTLC's own spend can show that it was paid after all.
+    /// Takes those as paid that open an unspent HTLC which we offered on this channel.
+    pub(crate) fn take_preimages(&mut self, channel: ChannelName, shown: &[Preimage]) {
+        let Some(case) = self.channels.cases.get(&channel).filter(|_| !shown.is_empty()) else { return };
+        // Only an HTLC's own spend can show that it was paid after all.
         let taken_back =
             self.channels.index.get(channel).map(|record| record.taken_back()).unwrap_or_default();
         let is_open = |(at, hash): &(OutPoint, PaymentHash)| {
             !matches!(case.fates.get(at), Some(Fate::Spent(_))) && !taken_back.contains(hash)
         };
         let mut wanted: BTreeSet<_> = unrevealed(case).filter(is_open).map(|(_, hash)| hash).collect();
-        let new: Vec<_> = shown.iter().copied().filter(|preimage| wanted.remove(&preimage.hash())).collect();
-        new.iter().for_each(|preimage| _ = self.reveal(channel, *preimage));
-        new
+        for preimage in shown.iter().filter(|preimage| wanted.remove(&preimage.hash())) {
+            self.reveal(channel, *preimage);
+        }
     }
 }

@@ -8,7 +8,7 @@ use bitcoin::opcodes::all::{OP_DUP, OP_IF};
 use bitcoin::secp256k1::constants::PUBLIC_KEY_SIZE;
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, Txid, Weight, Witness};
 use bitcoind::{Error, MempoolEntry, Tip};
-use channel::{ChannelState, Preimage, Side, tx};
+use channel::{ChannelState, Side, tx};
 use signer::Signer;
 
 use crate::broadcaster::mempool_watch::Probe;
@@ -91,8 +91,8 @@ pub(crate) struct Sighting {
     pub taken_by_sibling: Vec<OutPoint>,
     /// The inputs of our transactions. The fee coins among them stay with the claim.
     pub inputs: Vec<OutPoint>,
-    /// What rivals show that may be a preimage.
-    pub shown: Vec<Preimage>,
+    /// The rivals' inputs that may show a preimage.
+    pub shown: Vec<TxIn>,
     /// While these hold, so does the rest.
     pub probes: Vec<Probe>,
 }

@@ -93,7 +93,7 @@ impl Engine {
     fn with_shown_preimages(&self, saved: &Arc<Channel>) -> Arc<Channel> {
         let (mut record, htlcs) =
             (saved.clone(), saved.current().into_iter().flat_map(|state| state.live_htlcs()));
-        for preimage in htlcs.filter_map(|htlc| self.channels.preimages.for_htlc(saved.id.node, htlc)) {
+        for preimage in htlcs.filter_map(|htlc| self.channels.preimages.for_htlc(saved.id.node, htlc, true)) {
             let fact = Fact::Preimage(*preimage);
             if let Err(place) = record.facts.binary_search(&fact) {
                 Arc::make_mut(&mut record).facts.insert(place, fact);

@@ -8,7 +8,6 @@ use channel::{ChannelParams, Direction, PastHtlc, PaymentHash, Preimage, Side, t
 use quorum::{Channel, Spender, Story, Time, TransactionKind};
 use signer::onchain::{Basis, HtlcClaim, Lock, Swept};
 
-use crate::broadcaster::preimages::opening;
 use crate::plan::ledger::RatesByOutput;
 use crate::plan::market::Market;
 use crate::plan::obligations::last_use_of_received;
@@ -20,7 +19,7 @@ use crate::tracker::deadlines::{
     BURIED, LEISURELY, PENALTY, PREIMAGE_MARGIN, PROMPT, last_block, timeout_due,
 };
 use crate::tracker::follow::Spend;
-use crate::tracker::identify::{Closure, Kind, Output, Role};
+use crate::tracker::identify::{Closure, Kind, Opened, Output, Role};
 
 /// A penalty is wholly at risk this long before the cheater's delay ends. That is BOLT 2's allowance for getting a
 /// transaction confirmed and past a reorg.
@@ -104,9 +103,7 @@ pub(crate) struct Assessment {
     pub is_partial: bool,
     pub undecided_until: u32,
     pub watched: BTreeSet<OutPoint>,
-    pub preimages: Vec<Preimage>,
-    /// Those by which we took a received HTLC. They say nothing of an offered one.
-    pub own_preimages: Vec<Preimage>,
+    pub opened: Vec<Opened>,
     /// The next height at which this changes with no transaction's help.
     pub wake: Option<u32>,
     pub waiting: bool,
@@ -279,7 +276,10 @@ impl<'a> Assessor<'a> {
             }
             Role::Htlc(htlc) => match self.watch(outpoint) {
                 Some(Fate::Unspent) => self.unspent_htlc(outpoint, output.value, htlc),
-                Some(Fate::Spent(spend)) => self.spent_htlc(outpoint, htlc, spend),
+                Some(Fate::Spent(spend)) => {
+                    self.note_opening(outpoint, spend);
+                    self.second_stage(outpoint, spend);
+                }
                 _ => {}
             },
             Role::ForgottenHtlc => {
@@ -294,7 +294,7 @@ impl<'a> Assessor<'a> {
     fn unlisted(&mut self, outpoint: OutPoint) {
         self.result.watched.insert(outpoint);
         if let Some(Fate::Spent(spend)) = self.case.fates.get(&outpoint) {
-            self.result.preimages.extend(opening(&spend.transaction, outpoint));
+            self.note_opening(outpoint, spend);
         }
     }
 
@@ -411,14 +411,9 @@ impl<'a> Assessor<'a> {
             .fold(htlc.cltv_expiry, |last, twin| last.max(twin.cltv_expiry))
     }
 
-    fn spent_htlc(&mut self, outpoint: OutPoint, htlc: PastHtlc, spend: &Spend) {
-        let inputs = spend.transaction.input.iter().filter(|input| input.previous_output == outpoint);
-        let mut shown =
-            inputs.flat_map(|input| &input.witness).filter_map(|item| item.try_into().ok().map(Preimage));
-        let Assessment { preimages, own_preimages, .. } = &mut self.result;
-        let list = if htlc.direction == Direction::Offered { preimages } else { own_preimages };
-        list.extend(shown.find(|preimage| preimage.hash() == htlc.payment_hash));
-        self.second_stage(outpoint, spend);
+    fn note_opening(&mut self, outpoint: OutPoint, spend: &Spend) {
+        let input = spend.transaction.input.iter().find(|input| input.previous_output == outpoint);
+        self.result.opened.extend(input.and_then(|input| self.closure.opened_by(input)));
     }
 
     fn second_stage(&mut self, outpoint: OutPoint, spend: &Spend) {

@@ -12,11 +12,22 @@ use crate::resolver::case::{Circumstances, Fate, Vetting};
 use crate::resolver::claim::Claim;
 use crate::tracker::channels::{Channels, is_suspect};
 use crate::tracker::deadlines::{PROMPT, htlcs_due};
+use crate::tracker::identify::Opened;
 use crate::tracker::index::{Arrival, params};
 
 impl Engine {
-    /// The close has shown the preimage of what is or may be an HTLC that we offered, so that is paid. Returns whether
-    /// it is new.
+    /// Returns the preimage if it pays an HTLC that was not known to be paid.
+    pub(crate) fn take_opening(&mut self, id: ChannelName, opened: Opened) -> Option<Preimage> {
+        match opened {
+            Opened::ByPeer(preimage) => self.reveal(id, preimage).then_some(preimage),
+            Opened::ByUs(preimage) => {
+                self.spread(id, preimage);
+                None
+            }
+        }
+    }
+
+    /// The peer has spent an HTLC that we offered with this, so that is paid. Returns whether it is new.
     pub(crate) fn reveal(&mut self, id: ChannelName, preimage: Preimage) -> bool {
         self.spread(id, preimage);
         let is_new =
@@ -177,8 +188,7 @@ impl Engine {
             events.push(Event::FundingSpent { channel: id, txid, by });
         }
         self.effects.commands.extend(events.into_iter().map(Command::Publish));
-        assessment.own_preimages.into_iter().for_each(|preimage| self.spread(id, preimage));
-        assessment.preimages.into_iter().for_each(|preimage| _ = self.reveal(id, preimage));
+        assessment.opened.into_iter().for_each(|opened| _ = self.take_opening(id, opened));
         self.read_story(record, params);
         self.tell_of_case(id);
         self.schedule_review(id);

@@ -282,7 +282,8 @@ impl Engine {
             .flat_map(|state| state.live_htlcs())
             // No offer comes to a frozen channel, and one there may have failed before another close showed its preimage.
             .filter(|htlc| htlc.direction == channel::Direction::Received || record.frozen().is_none())
-            .filter_map(|htlc| seen.for_htlc(record.id.node, htlc));
+            // A saved preimage outlasts a mere outage, and would close the channel for a stranger's payment.
+            .filter_map(|htlc| seen.for_htlc(record.id.node, htlc, self.is_cluster_behind));
         useful
             .copied()
             .filter(|preimage| record.facts.binary_search(&quorum::Fact::Preimage(*preimage)).is_err())

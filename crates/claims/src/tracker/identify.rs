@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, Script, ScriptBuf, Transaction};
+use bitcoin::hashes::{Hash, hash160};
+use bitcoin::{Amount, OutPoint, Script, ScriptBuf, Transaction, TxIn};
 use channel::tx::{self, CommitmentTx, Scripts};
-use channel::{ChannelName, ChannelParams, ChannelState, Closing, Htlc, PastHtlc, Point, Side};
+use channel::{
+    ChannelName, ChannelParams, ChannelState, Closing, Direction, Htlc, PastHtlc, Point, Preimage, Side,
+};
 use quorum::{Channel, Gap, History};
 use rustc_hash::FxHashMap;
 use signer::Signer;
 
+use crate::broadcaster::preimages::opening_of;
 use crate::resolver::case::Vetting;
 use crate::tracker::follow::Spend;
 
@@ -33,6 +37,16 @@ pub(crate) struct Closure {
     pub delayed_script: ScriptBuf,
     /// The outputs that match nothing this replica holds. A newer record or history may explain them. In order.
     pub unexplained: Vec<u32>,
+    /// While it is incomplete: the key hash in each HTLC's script, if the commitment is ours.
+    our_revocation: Option<hash160::Hash>,
+}
+
+/// Who has shown a preimage to spend an HTLC's output.
+pub(crate) enum Opened {
+    /// So an HTLC that we offered is paid.
+    ByPeer(Preimage),
+    /// We had received that one, which says nothing of any that we offered.
+    ByUs(Preimage),
 }
 
 #[derive(Clone, Debug)]
@@ -87,6 +101,25 @@ impl Closure {
         let vouts = self.unexplained.iter().copied().chain(forgotten.map(|output| output.vout));
         vouts.map(|vout| OutPoint::new(close.txid, vout))
     }
+
+    /// For an input that spends an output of the close.
+    pub fn opened_by(&self, input: &TxIn) -> Option<Opened> {
+        let preimage = Preimage(input.witness.second_to_last()?.try_into().ok()?);
+        let output = self.outputs.iter().find(|output| output.vout == input.previous_output.vout);
+        let is_peers = match output.map(|output| output.role) {
+            Some(Role::Htlc(htlc)) if htlc.payment_hash == preimage.hash() => {
+                htlc.direction == Direction::Offered
+            }
+            Some(Role::ForgottenHtlc) | None if !self.is_complete() && opening_of(input).is_some() => {
+                let ours = self.our_revocation.as_ref().map(|hash| &hash.as_byte_array()[..]);
+                let is_on_ours = ours.is_some() && input.witness.last()?.get(3..23) == ours;
+                // A commitment's owner needs an HTLC transaction, whose witness has five items.
+                is_on_ours != (input.witness.len() == 5)
+            }
+            _ => return None,
+        };
+        Some(if is_peers { Opened::ByPeer(preimage) } else { Opened::ByUs(preimage) })
+    }
 }
 
 /// Also says whether damage to this replica's history may be why outputs are unexplained.
@@ -113,7 +146,7 @@ pub(crate) fn identify(signer: &Signer, history: &dyn History, close: &Unidentif
     let transaction = &*spend.transaction;
     if record.states().all(|state| is_only_promised(state)) && !opens_funding_script(params, transaction) {
         let (outputs, delayed_script, unexplained) = Default::default();
-        return Closure { kind: Kind::Foreign, outputs, delayed_script, unexplained };
+        return Closure { kind: Kind::Foreign, outputs, delayed_script, unexplained, our_revocation: None };
     }
     let Some(number) = tx::commitment_number(params, transaction) else {
         let mut closure = Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new());
@@ -146,7 +179,14 @@ pub(crate) fn identify(signer: &Signer, history: &dyn History, close: &Unidentif
         let best = readings
             .min_by_key(|closure| closure.unexplained.len())
             .or_else(|| of_forgotten(signer, close, number));
-        best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()))
+        let mut closure =
+            best.unwrap_or_else(|| Matcher::new(params, transaction).finish(Kind::Unknown, ScriptBuf::new()));
+        if !closure.is_complete() {
+            let ours = Scripts::derive(params, Side::Holder, signer.commitment_point(record.id, number));
+            closure.our_revocation =
+                ours.ok().map(|it| hash160::Hash::hash(&it.revocation_key().serialize()));
+        }
+        closure
     })
 }
 
@@ -231,6 +271,7 @@ fn of_holder(state: &Arc<ChannelState>, built: &CommitmentTx) -> Closure {
         outputs: balance.into_iter().chain(htlcs).collect(),
         delayed_script: built.to_local_script.to_p2wsh(),
         unexplained: Vec::new(),
+        our_revocation: None,
     }
 }
 
@@ -340,6 +381,6 @@ impl<'a> Matcher<'a> {
         self.outputs.sort_unstable_by_key(|output| output.vout);
         let mut unexplained = Vec::from_iter(self.open.into_values().flatten());
         unexplained.sort_unstable();
-        Closure { kind, outputs: self.outputs, delayed_script, unexplained }
+        Closure { kind, outputs: self.outputs, delayed_script, unexplained, our_revocation: None }
     }
 }

@@ -254,6 +254,28 @@ fn a_neighbours_preimage_closes_no_channel_for_an_htlc_that_its_node_has_failed(
     }
 }
 
+/// An outage has the replicas search the blocks, since it may hide a loss of updates.
+#[test]
+fn nor_after_an_outage_in_which_its_claim_was_found() {
+    let mut world = World::new();
+    let id = carrying(&mut world, ROME, Received, 40);
+    world.act_as(PARIS);
+    let closed = world.open();
+    let last = world.carry(closed, &[0, 1].map(|payment| world.htlc(Received, payment, 1_000_000, 20)));
+    world.save_preimages(closed, [0]);
+    world.give_to_miner([rival::commitment(&world, closed, &last.unwrap())]);
+    world.mine(4);
+    world.connected = vec![3, 4];
+    world.wait(8000);
+    world.heal();
+    world.wait(3000);
+    world.act_as(ROME);
+    remove_from_theirs(&mut world, id);
+    world.mine(25);
+    assert!(!world.is_sealed_anywhere(id));
+    assert!(world.machines.iter().all(|it| it.disk.image.channels[&id].preimages().next().is_none()));
+}
+
 /// A state goes on listing a failed forward, in the commitment whose revocation came as a fact.
 #[test]
 fn nor_for_one_whose_forward_has_failed() {

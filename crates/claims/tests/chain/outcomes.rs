@@ -4,6 +4,7 @@ use bitcoin::{OutPoint, Transaction};
 use channel::ChannelName;
 use channel::Direction::{Offered, Received};
 use quorum::{Condition, replicas};
+use writer::Operation;
 
 use crate::refunds::{assert_failed, is_told_paid, on_chain, preimages_read, told};
 use crate::rival::{self, Target};
@@ -156,4 +157,77 @@ fn our_own_claim_of_a_received_htlc_pays_no_offered_one_beside_it() {
     assert!(!is_told_paid(&world, id));
     prune(&mut world, id);
     assert!(!is_told_paid(&world, id));
+}
+
+#[test]
+fn a_replica_that_has_missed_both_takes_our_claim_for_no_payment() {
+    for (is_our_close, knows_the_offer) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = World::new();
+        let id = world.open();
+        let htlcs = [world.htlc(Offered, 0, SAT, 12), world.htlc(Received, 0, 2 * SAT, 100)];
+        world.carry(id, &htlcs[..usize::from(knows_the_offer)]).unwrap();
+        world.wait(100);
+        world.connected = vec![1, 2, 3, 4];
+        let last = world.carry(id, &htlcs).unwrap();
+        world.save_preimages(id, [0]);
+        if is_our_close {
+            world.close(&[id], 1);
+        } else {
+            world.give_to_miner([rival::commitment(&world, id, &last)]);
+        }
+        for _ in 0..4 {
+            world.mine(1);
+            world.wait(2000);
+        }
+        assert!(world.chain.confirmed_spender(output_of(&world, id, 2 * SAT)).is_some());
+        world.heal();
+        world.wait(3000);
+        world.mine(20);
+        assert!(!is_told_paid(&world, id), "{is_our_close} {knows_the_offer}");
+        assert_eq!((told(&world).len(), on_chain(&mut world, id).preimages), (1, vec![]));
+    }
+}
+
+#[test]
+fn a_claim_in_the_mempool_pays_only_the_outputs_that_it_spends() {
+    let mut world = rival::world();
+    let [left, claimed] = [world.open(), world.open()];
+    let part = world.htlc(Offered, 0, SAT, 10);
+    world.carry(left, &[part, world.htlc(Offered, 1, 2 * SAT, 10)]).unwrap();
+    world.carry(claimed, &[part]).unwrap();
+    world.close(&[left, claimed], 1);
+    world.mine(2);
+    let targets = [(claimed, SAT, 0), (left, 2 * SAT, 1)].map(|(id, sat, payment)| Target {
+        outpoint: output_of(&world, id, sat),
+        sat,
+        preimage: Some(preimage(payment)),
+    });
+    let claim = rival::claim(&mut world, &targets, 10_000, 1);
+    world.chain.broadcast(&[claim]).unwrap();
+    world.wait(2000);
+    world.mine(20);
+    assert!(is_told_paid(&world, claimed));
+    let found = on_chain(&mut world, left);
+    assert_eq!((found.preimages, found.failed_htlcs.len()), (vec![preimage(1)], 1));
+}
+
+#[test]
+fn a_payment_that_may_be_settled_is_won_though_blocks_use_up_its_grace() {
+    let mut won = 0;
+    for blocks in 1..8 {
+        let mut world = World::new();
+        let id = world.open();
+        world.mine(1);
+        world.wait(12_000);
+        let htlc = world.htlc(Received, 0, SAT, blocks);
+        world.carry(id, &[htlc]).unwrap();
+        if world.run(Operation::MaySettle(vec![htlc])).is_ok() {
+            world.save_preimages(id, [0]);
+            world.mine(blocks);
+            assert!(world.is_closed(id), "{blocks}");
+            assert!(world.chain.confirmed_spender(output_of(&world, id, SAT)).is_some(), "{blocks}");
+            won += 1;
+        }
+    }
+    assert_eq!(won, 3);
 }

@@ -309,7 +309,8 @@ fn an_htlc_that_is_too_small_to_claim_is_not_told_before_its_expiry_or_once_it_i
     assert_eq!(on_chain(&mut world, id).unclaimed_htlcs.len(), 1);
     world.save_preimages(id, [0]);
     world.wait(500);
-    assert_eq!(on_chain(&mut world, id).unclaimed_htlcs, []);
+    let found = on_chain(&mut world, id);
+    assert_eq!((found.unclaimed_htlcs.len(), found.preimages), (1, vec![]));
 }
 
 /// A channel whose HTLC has failed, and whose close is final.
@@ -400,9 +401,29 @@ fn an_htlc_is_told_as_unclaimed_although_its_close_is_not_worth_its_fee() {
         world.writers[0].subscribe();
         world.wait(3000);
     }
+    // Only its own close can pay it.
     world.save_preimages(id, [0]);
     world.wait(500);
-    assert_eq!(on_chain(&mut world, id).unclaimed_htlcs, []);
+    let found = on_chain(&mut world, id);
+    assert_eq!((found.unclaimed_htlcs, found.preimages), (vec![htlc], vec![]));
+}
+
+#[test]
+fn an_overdue_part_is_told_although_another_has_settled() {
+    for balance_sat in [5_000, 2_000_000] {
+        let mut world = World::new();
+        let [incoming, onward] = [world.open(), world.open()];
+        world.carry(incoming, &[world.htlc(Received, 0, SAT, 400)]).unwrap();
+        let offered = world.htlc(Offered, 0, 2_000, 30);
+        world.update_with(onward, 0, 0, crate::budgets::holding(balance_sat, &[offered]));
+        world.save_preimages(incoming, [0]);
+        world.set_fees(50, 50);
+        world.mine(41);
+        let Htlc { payment_hash, cltv_expiry, .. } = offered;
+        let htlc = quorum::UnclaimedHtlc { payment_hash, cltv_expiry, claimable_sat: 2_000 };
+        assert_eq!(on_chain(&mut world, onward).unclaimed_htlcs, [htlc], "{balance_sat}");
+        assert!(world.events.contains(&Event::HtlcUnclaimed { channel: onward, htlc }));
+    }
 }
 
 /// A forward times out on chain and is refunded. The payer's next try ends at `node`, and is settled.

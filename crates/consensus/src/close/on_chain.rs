@@ -52,7 +52,7 @@ impl Findings {
         let mut found = self.told.get(&id).cloned().unwrap_or_default();
         // Another replica may have told a stored one, whatever this one's watcher has seen.
         found.failed_htlcs = failures(core, id, &found.failed_htlcs);
-        found.unclaimed_htlcs.retain(|htlc| !core.hashes.has_preimage(id.node, &htlc.payment_hash));
+        found.unclaimed_htlcs.retain(|htlc| self.is_still_unclaimed(core, id, htlc));
         found.preimages = self.paid(&core.record(id), core.record(id).shown_preimages());
         let is_sealed = core.record(id).seal.is_some();
         let is_unread = is_sealed && (!self.read.contains(&id) || self.held_back.contains_key(&id));
@@ -92,6 +92,16 @@ impl Findings {
         preimages
             .filter(|one| record.pruned || record.is_claimed(one.hash()) || is_absent(one.hash()))
             .collect()
+    }
+
+    /// Another part's preimage does not pay it. But one that only a revoked commitment lists may have been paid off chain.
+    fn is_still_unclaimed(&self, core: &Core, id: ChannelName, htlc: &UnclaimedHtlc) -> bool {
+        !core.hashes.has_preimage(id.node, &htlc.payment_hash) || {
+            let record = core.record(id);
+            let preimage = record.shown_preimages().filter(|one| one.hash() == htlc.payment_hash);
+            pending_offers(&record).contains(&(htlc.payment_hash, htlc.cltv_expiry))
+                && self.paid(&record, preimage).is_empty()
+        }
     }
 
     fn is_final(&self, id: ChannelName) -> bool {
@@ -262,7 +272,9 @@ impl Replica {
                 let failed = failed.entry(*channel).or_insert_with(|| failures(&self.core, *channel, &[]));
                 failed.binary_search(htlc).is_ok() || stands(&self.core, *channel, htlc)
             }
-            Event::HtlcUnclaimed { htlc, .. } => !is_known(htlc.payment_hash),
+            Event::HtlcUnclaimed { channel, htlc } => {
+                self.findings.is_still_unclaimed(&self.core, *channel, htlc)
+            }
             Event::Preimage { channel, preimage } => {
                 let hashes =
                     taken_back.entry(*channel).or_insert_with(|| self.core.record(*channel).taken_back());
@@ -338,6 +350,9 @@ fn surely_unpaid(core: &Core, channel: ChannelName, mut unpaid: Unpaid) -> Unpai
     unpaid.failed.retain(|htlc| {
         is_taken_back(&record, &pending, htlc) || is_sure(htlc.payment_hash, htlc.cltv_expiry)
     });
-    unpaid.unclaimed.retain(|htlc| is_sure(htlc.payment_hash, htlc.cltv_expiry));
+    unpaid.unclaimed.retain(|htlc| {
+        pending.contains(&(htlc.payment_hash, htlc.cltv_expiry))
+            || is_sure(htlc.payment_hash, htlc.cltv_expiry)
+    });
     unpaid
 }

@@ -30,10 +30,11 @@ impl Shown {
         self.by(ChannelName::MIN..=ChannelName::MAX, hash).or(self.of_strangers.get(&hash))
     }
 
-    /// One that the node's own closes have shown, or for a received HTLC, one that a search has found.
-    pub fn for_htlc(&self, node: NodeId, htlc: &Htlc) -> Option<&Preimage> {
-        let found =
-            || self.of_strangers.get(&htlc.payment_hash).filter(|_| htlc.direction == Direction::Received);
+    /// One that the node's own closes have shown. If the channel that paid a received HTLC onward `may_be_lost`, so
+    /// does one that a search has found.
+    pub fn for_htlc(&self, node: NodeId, htlc: &Htlc, may_be_lost: bool) -> Option<&Preimage> {
+        let may_be_paid_onward = may_be_lost && htlc.direction == Direction::Received;
+        let found = || self.of_strangers.get(&htlc.payment_hash).filter(|_| may_be_paid_onward);
         self.by(node.channels(), htlc.payment_hash).or_else(found)
     }
 
