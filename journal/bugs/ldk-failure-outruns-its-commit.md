@@ -13,4 +13,4 @@
 
 **Cost.** Each call blocks for a commit. In an outage the first blocks for 5 s, and every failure is in doubt until it ends.
 
-**Left.** Only `process` can commit. A caller that holds it up, as on the same thread, learns only that a majority confirms this node. A kill before the next commit then leaves the gap that plain LDK has before its next write of the manager.
+**Left.** Only `process` can commit. A caller on its thread, which the manual rules out, learns only that a majority confirms this node. A kill before the next commit then leaves the gap that plain LDK has before its next write of the manager.

@@ -1,7 +1,7 @@
 //! What the node's signers and the background tasks share.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering},
@@ -29,14 +29,15 @@ use crate::{
     news::News,
     node_store::Store,
     payments::{
-        bursts::Bursts, claims::Claims, forwarding::Forwarding, inbound::Inbound, limits::Limiting,
-        peers_claims::PeersClaims,
+        bursts::Bursts, claims::Claims, collecting::Collecting, forwarding::Forwarding, inbound::Inbound,
+        limits::Limiting, peers_claims::PeersClaims,
     },
     signing::{
         adopted::Adopted,
         announcing::Announcing,
         directory::Directory,
         facts::Barrier,
+        fundings::Funding,
         ledger::{Ledger, Stage},
         outbox::Outbox,
         stalls::Stalls,
@@ -54,10 +55,10 @@ pub(crate) struct Desk {
     pub stalls: Stalls,
     pub tidings: Mutex<Tidings>,
     pub claims: Claims,
+    pub collecting: Collecting,
     pub peers_claims: PeersClaims,
     pub findings: Mutex<Findings>,
-    /// Those that have a note in the store, or on its way there.
-    pub held_fundings: Mutex<HashSet<Txid>>,
+    pub fundings: Mutex<HashMap<Txid, Funding>>,
     pub inbound: Mutex<Inbound>,
     pub barrier: Barrier,
     pub news: Arc<News>,
@@ -144,9 +145,10 @@ impl Desk {
             stalls: Stalls::default(),
             tidings: Mutex::default(),
             claims: Claims::default(),
+            collecting: Collecting::default(),
             peers_claims: PeersClaims::default(),
             findings: Mutex::default(),
-            held_fundings: Mutex::default(),
+            fundings: Mutex::default(),
             inbound,
             barrier,
             news,

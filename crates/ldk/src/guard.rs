@@ -104,6 +104,7 @@ impl Guard {
                 news.notifier.notify();
             }
         });
+        desk.cluster.runtime.spawn(desk.commits.clone().put_collected_flags());
         desk.cluster.runtime.spawn(desk.clone().follow_events());
         desk.cluster.runtime.spawn(desk.clone().await_successor());
         let keys = KeyPool::start(desk.cluster.clone());
@@ -186,6 +187,7 @@ impl Guard {
             return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
         }
         self.desk.make_claims(manager, Turn::Declined);
+        self.desk.follow_collecting();
         let notices = self.pass_on(self.desk.news.take(), manager);
 
         self.desk.follow_forwarding(manager);
@@ -281,8 +283,8 @@ impl Guard {
     }
 
     /// Gives the cluster a preimage at once, also on full disks. It then collects each HTLC with that hash on chain,
-    /// **even one that LDK reports as failed**. Call it before [`claim`](Self::claim) if the node has already paid for
-    /// the preimage, as in a swap.
+    /// **even one that LDK reports as failed**: the guard closes the channel rather than refund one that is there now.
+    /// Call it before [`claim`](Self::claim) and its deadline if the node has already paid for the preimage, as in a swap.
     pub fn collect(&self, preimage: PaymentPreimage) {
         self.desk.collect(Preimage(preimage.0));
     }
@@ -291,7 +293,8 @@ impl Guard {
     /// lost state since it began. Only its payee can tell. Ask before you report the failure, or pay again.
     ///
     /// It blocks until the failure is saved, for at most 5 s. It is true for as long as that
-    /// fails, because a standby may still send the payment.
+    /// fails, because a standby may still send the payment. The thread that calls `process` cannot wait for that, so
+    /// ask on another.
     pub fn may_have_been_paid(&self, id: PaymentId, hash: Option<PaymentHash>) -> bool {
         let is_unknown = self.desk.unknown_payments.lock().contains(id.0, hash.map(|hash| hash.0));
         is_unknown
@@ -329,8 +332,8 @@ impl Guard {
         self.desk.tidings.lock().height
     }
 
-    /// False while `tx` funds a channel whose first commitment the cluster has not saved. LDK does not wait
-    /// for that, so the broadcaster must hold `tx` and ask again after [`process`](Self::process).
+    /// False while `tx` funds a channel of which the cluster lacks the first commitment, or a manager that has sent
+    /// `tx`. LDK does not wait for those, so the broadcaster must hold `tx` and ask again after [`process`](Self::process).
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {
         self.desk.may_broadcast(tx)
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod bursts;
 pub(crate) mod claims;
+pub(crate) mod collecting;
 pub(crate) mod expiry_delta;
 pub(crate) mod fees;
 pub(crate) mod forwarding;

@@ -376,6 +376,17 @@ fn react(node: &Node<impl Signing>, event: Event, books: &mut Books, cluster: &C
             Some(has_arrived) => *has_arrived = true,
             None => node.claim(purpose.preimage().context("the payment has no preimage")?),
         },
+        // A splice out has no input of the node's wallet.
+        Event::FundingTransactionReadyForSigning {
+            channel_id,
+            counterparty_node_id,
+            unsigned_transaction,
+            ..
+        } => {
+            manager
+                .funding_transaction_signed(&channel_id, &counterparty_node_id, unsigned_transaction)
+                .map_err(refused)?;
+        }
         Event::SpliceFailed { .. } => books.failed_splices += 1,
         Event::HTLCIntercepted { payment_hash, .. } => drop(books.intercepted.insert(payment_hash)),
         Event::PaymentPathFailed {

@@ -1,4 +1,5 @@
-//! Incoming HTLCs whose preimages the cluster had when the node started from a store that may be a backup.
+//! Incoming HTLCs that must not be refunded: those that the node [collects](crate::payments::collecting), and those whose
+//! preimages the cluster had when the node started from a store that may be a backup.
 //!
 //! Since the backup the node may have claimed one, or paid for it on a channel that is now pruned. Neither moves the
 //! HTLC's own channel on while its peer is away, so nothing shows the store to be old.
@@ -23,10 +24,12 @@ pub(crate) struct Earned {
 
 impl Earned {
     pub fn insert(&mut self, id: ChannelId, live: impl Iterator<Item = Htlc>, paid: &HashSet<PaymentHash>) {
-        let earned: Vec<_> = live
-            .filter(|htlc| htlc.direction == Direction::Received && paid.contains(&htlc.payment_hash))
-            .collect();
-        self.htlcs.extend((!earned.is_empty()).then_some((id, earned)));
+        live.filter(|htlc| htlc.direction == Direction::Received && paid.contains(&htlc.payment_hash))
+            .for_each(|htlc| self.add(id, htlc));
+    }
+
+    pub fn add(&mut self, id: ChannelId, htlc: Htlc) {
+        self.htlcs.entry(id).or_default().push(htlc);
     }
 
     pub fn forbid_forwards(&mut self, hashes: HashSet<PaymentHash>) {

@@ -4,13 +4,14 @@
 //! takes none that a standby would not know of. The claim's own commit swaps its record for one of the preimage, which
 //! stays until the cluster has that. LDK shows its signer no preimage while the payer is away.
 
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{collections::HashMap, sync::Arc};
 
 use bitcoin::hex::DisplayHex;
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelId, Direction, Htlc, PaymentHash, Preimage};
+use channel::{ChannelId, Htlc, PaymentHash, Preimage};
 use client::Error;
 use lightning::{
+    chain::channelmonitor::HTLC_FAIL_BACK_BUFFER,
     ln::channelmanager::AChannelManager,
     types::payment::{self, PaymentPreimage},
 };
@@ -21,7 +22,8 @@ use crate::{
     Notice, StartError,
     desk::Desk,
     node_store::Store,
-    signing::{ledger::Ledger, outbox::Outbox},
+    payments::collecting::Part,
+    signing::outbox::Outbox,
     startup::{migration, survey::Survey},
     store::{Saving, update_bytes},
 };
@@ -66,8 +68,14 @@ struct Queue {
 #[derive(Default)]
 pub(crate) struct Claims {
     queue: Mutex<Queue>,
-    /// During the call to LDK, with whether that has taken it.
-    making: Mutex<Option<(Preimage, bool)>>,
+    making: Mutex<Option<Making>>,
+}
+
+/// A claim during its call to LDK.
+struct Making {
+    preimage: Preimage,
+    /// The channel of each part that LDK has taken, or `None` for an adopted one.
+    taken: Vec<Option<ChannelId>>,
 }
 
 /// What a store has of both.
@@ -157,17 +165,17 @@ impl Desk {
         Some(())
     }
 
-    /// Those that the cluster would have to collect, and is not collecting yet. After a recovery none can be failed.
-    fn parts_to_defend(&self, hash: PaymentHash) -> Vec<Htlc> {
-        let parts = |ledger: &mut Ledger| {
-            let parts = ledger
-                .outbox
-                .htlcs()
-                .filter(|it| (it.direction, it.payment_hash) == (Direction::Received, hash));
-            (!ledger.outbox.is_written_off()).then(|| Vec::from_iter(parts.copied()))
-        };
+    fn parts_without_preimage(&self, hash: PaymentHash) -> Vec<Part> {
         let channels = self.inbound.lock().waiting_for(&hash);
-        channels.into_iter().filter_map(|id| self.with_ledger(id, parts)).flatten().collect()
+        self.parts_on(channels, hash)
+    }
+
+    /// Those that the cluster would have to collect, and is not collecting yet. LDK has failed any that is past its
+    /// deadline, and a closed channel lists such an attempt until it is pruned.
+    fn parts_to_defend(&self, hash: PaymentHash) -> Vec<Htlc> {
+        let failed_until = self.saved_height().map(|height| height + HTLC_FAIL_BACK_BUFFER);
+        let parts = self.parts_without_preimage(hash).into_iter().map(|(_, htlc)| htlc);
+        parts.filter(|htlc| Some(htlc.cltv_expiry) > failed_until).collect()
     }
 
     /// For a start. Returns them with their turns.
@@ -207,7 +215,7 @@ impl Desk {
         if owed.is_empty() {
             return Ok(());
         }
-        owed.into_iter().for_each(|preimage| self.collect(preimage));
+        owed.into_iter().for_each(|preimage| self.hand_over(preimage));
         let saved = self.barrier.earlier_facts();
         Ok(self.cluster.block_on(async move |cluster| {
             tokio::select! {
@@ -238,25 +246,32 @@ impl Desk {
 
     fn make_claim(self: &Arc<Self>, manager: &impl AChannelManager, claim: &Claim) {
         let (manager, preimage) = (manager.get_cm(), PaymentPreimage(claim.preimage.0));
-        *self.claims.making.lock() = Some((claim.preimage, false));
+        let parts = self.parts_without_preimage(claim.preimage.hash());
+        *self.claims.making.lock() = Some(Making { preimage: claim.preimage, taken: Vec::new() });
         match claim.knows_custom_tlvs {
             true => manager.claim_funds_with_known_custom_tlvs(preimage),
             false => manager.claim_funds(preimage),
         }
-        let is_refused = self.claims.making.lock().take().is_some_and(|(_, is_taken)| !is_taken);
+        let taken = self.claims.making.lock().take().map_or_else(Vec::new, |making| making.taken);
         // After a recovery LDK knows nothing of the payment, and so has refused nothing.
         let is_written_off =
             |id: &_| self.with_ledger(*id, |it| Some(it.outbox.is_written_off())) == Some(true);
-        if is_refused && claim.channels.iter().any(is_written_off) {
-            self.collect(claim.preimage);
+        if !taken.is_empty() {
+            self.note_unasked(parts, &Vec::from_iter(taken.into_iter().flatten()));
+        } else if claim.channels.iter().any(is_written_off) {
+            self.hand_over(claim.preimage);
         }
     }
 
     /// For each update of a monitor, before it is staged. Only that shows whether LDK has taken a claim.
-    pub fn note_taken_claim(self: &Arc<Self>, update: &[u8]) {
+    pub fn note_taken_claim(self: &Arc<Self>, update: &[u8], channel: impl FnOnce() -> Option<ChannelId>) {
         let Some(preimage) = update_bytes::claimed_preimage(update) else { return };
+        let channel = channel();
         let was_taken = match &mut *self.claims.making.lock() {
-            Some((making, is_taken)) if *making == preimage => mem::replace(is_taken, true),
+            Some(making) if making.preimage == preimage => {
+                making.taken.push(channel);
+                making.taken.len() > 1
+            }
             _ => {
                 let text = format!(
                     "the node has claimed the payment {} with `claim_funds`, which a crash or a short fee wallet \
@@ -268,13 +283,13 @@ impl Desk {
             }
         };
         if !was_taken {
-            self.collect(preimage);
+            self.hand_over(preimage);
         }
         self.commits.staged.lock().has_claim = true;
     }
 
     /// Sends a preimage, and keeps it in the store until the cluster has it.
-    pub fn collect(self: &Arc<Self>, preimage: Preimage) {
+    pub fn hand_over(self: &Arc<Self>, preimage: Preimage) {
         self.store.write(PREIMAGE_NAMESPACE, &key(preimage), preimage.0.to_vec());
         self.send_preimages_of_claims([preimage]);
         let (saved, store) = (self.barrier.earlier_facts(), self.store.clone());

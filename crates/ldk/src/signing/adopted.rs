@@ -7,7 +7,7 @@ use std::{
 };
 
 use bitcoin::{
-    ScriptBuf, Transaction, Txid,
+    Transaction, Txid,
     hex::DisplayHex,
     secp256k1::{All, PublicKey, Secp256k1, SecretKey, ecdsa::Signature},
 };
@@ -108,19 +108,11 @@ impl Adoption {
         standing: Standing,
         given_up: HashSet<KeysId>,
     ) -> Result<Arc<Self>, StartError> {
-        let decode = |key: &str, bytes: &[u8]| {
-            let (id, script) = bytes.split_first_chunk().ok_or("it is too short")?;
-            Ok((key.to_owned(), (LdkChannelId::from_bytes(*id), ScriptBuf::from(script.to_vec()))))
-        };
-        let mut closing = HashMap::new();
-        let mut notes = store.desk.store.read_all(CLOSING_NAMESPACE, decode).map_err(StartError::Store)?;
-        for StandIn { key, note } in store.commits.read_tokens().map_err(StartError::Store)? {
-            notes.push(decode(&key, &note).map_err(StartError::Store)?);
-        }
-        for (key, name) in notes {
-            closing.insert(key, Note::default());
-            store.desk.news.close_quietly(name);
-        }
+        // By their keys, since release 0.7.0 misnamed a spliced channel in the note itself.
+        let noted = store.desk.store.read_all(CLOSING_NAMESPACE, |key, _| Ok(key.to_owned()));
+        let freed = store.commits.read_tokens().map_err(StartError::Store)?.into_iter().map(|it| it.key);
+        let keys = noted.map_err(StartError::Store)?.into_iter().chain(freed);
+        let closing = keys.map(|key| (key, Note::default())).collect();
         let (closing, (numbers, shutdowns)) = (Mutex::new(closing), Default::default());
         let unresumed = Mutex::new((standing != Standing::Current).then(HashSet::new));
         Ok(Arc::new(Self { provider, store, closing, numbers, given_up, unresumed, shutdowns }))
@@ -140,6 +132,8 @@ impl Adoption {
             let is_closing = self.store.commits.was_closed_without_token(&key);
             if is_closing {
                 self.closing.lock().entry(key).or_default();
+            } else if self.closing.lock().contains_key(&key) {
+                convert::name_of(ldk).into_iter().for_each(|name| desk.news.close_quietly(name));
             }
             match convert::name_of(ldk).filter(|_| is_closing || self.is_written_off(keys_id)) {
                 Some(name) => desk.news.close_quietly(name),
@@ -173,6 +167,14 @@ impl Adoption {
         }
     }
 
+    /// A splice changes a channel's funding and not its id, so that comes from its monitor once this has been read.
+    fn name_of(&self, keys_id: KeysId, params: &Params) -> Option<LdkName> {
+        let (unspliced, script) = convert::ldk_name(&convert::params(params)?);
+        let adopted = self.store.desk.adopted.lock();
+        let id = adopted.ids.iter().find_map(|(id, keys)| (*keys == keys_id).then_some(*id));
+        Some((id.unwrap_or(unspliced), script))
+    }
+
     /// A node may have been replaced without knowing it, and its commitment revoked since. So it signs only once
     /// the store has a note that stops every later node from revoking anything on the channel.
     ///
@@ -183,7 +185,7 @@ impl Adoption {
         params: &Params,
         tx: &HolderCommitmentTransaction,
     ) -> Option<()> {
-        let (key, name) = (keys_id.to_lower_hex_string(), convert::ldk_name(&convert::params(params)?));
+        let (key, name) = (keys_id.to_lower_hex_string(), self.name_of(keys_id, params)?);
         let (desk, number) = (&self.store.desk, convert::number(tx.commitment_number()));
         if self.is_written_off(keys_id)
             || self.is_revoked(name.0, keys_id, number)
@@ -219,7 +221,7 @@ impl Adoption {
     /// A close pays out the balances as this node has them. Once a majority has the manager with the shutdown, this node
     /// was the writer until then, and no later one takes a payment on the channel.
     fn clear_to_cooperate(self: &Arc<Self>, keys_id: KeysId, params: &Params) -> Option<()> {
-        let (desk, name) = (&self.store.desk, convert::ldk_name(&convert::params(params)?));
+        let (desk, name) = (&self.store.desk, self.name_of(keys_id, params)?);
         if let Some(is_saved) = self.shutdowns.lock().get(&keys_id) {
             return is_saved.then_some(());
         }

@@ -1,4 +1,5 @@
-//! Funding transactions that the node holds until the cluster could close their channels.
+//! Funding transactions that the node holds until the cluster could close their channels, and a standby would know
+//! them as funded.
 //!
 //! LDK takes one for sent. The store keeps it, for the next node's broadcaster.
 
@@ -13,11 +14,21 @@ use crate::{
     desk::Desk,
     node_store::Store,
     signing::ledger::{Ledger, Stage},
+    store::Saving,
 };
 
 /// Its keys are the ids of the transactions that are being held. Each has the number of its guarded channels, and
 /// the transaction. One from a store that was moved in may have neither.
 pub(crate) const NAMESPACE: &str = "quorumwatch_held_fundings";
+
+/// One that the node has asked about since its start.
+pub(crate) enum Funding {
+    /// The saved manager still waits for a monitor, and lacks the channels of a batch altogether.
+    Saving(Saving),
+    /// The store has its note, and a manager that has sent it.
+    Saved,
+    Released,
+}
 
 impl Desk {
     /// The answer of each guarded channel that `tx` funds.
@@ -32,19 +43,26 @@ impl Desk {
     }
 
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {
-        let (txid, are_closable) =
+        let (txid, channels) =
             (tx.compute_txid(), self.ask_funded(tx, |ledger| ledger.is_closable && !ledger.is_undecided));
-        let Some(&may_go) = are_closable.iter().min() else { return true };
+        let Some(&are_closable) = channels.iter().min() else { return true };
 
-        let mut held = self.held_fundings.lock();
-        if !may_go && held.insert(txid) {
-            let note = consensus::serialize(&(are_closable.len() as u32, tx.clone()));
+        let mut fundings = self.fundings.lock();
+        let funding = fundings.entry(txid).or_insert_with(|| {
+            let note = consensus::serialize(&(channels.len() as u32, tx.clone()));
             self.store.write(NAMESPACE, &txid.to_string(), note);
-        } else if may_go && held.remove(&txid) {
-            self.store.remove(NAMESPACE, &txid.to_string());
+            Funding::Saving(self.commits.save_next())
+        });
+        if let Funding::Saving(saving) = funding
+            && saving.try_recv().is_ok()
+        {
+            *funding = Funding::Saved;
         }
-
-        may_go
+        if are_closable && matches!(funding, Funding::Saved) {
+            self.store.remove(NAMESPACE, &txid.to_string());
+            *funding = Funding::Released;
+        }
+        matches!(funding, Funding::Released)
     }
 
     /// For a start. The last node may have sent any of them already.
@@ -56,7 +74,7 @@ impl Desk {
             let are_open = self.ask_funded(&tx, |ledger| ledger.stage == Stage::Open);
             if are_open.into_iter().filter(|is_open| *is_open).count() == channels as usize {
                 self.findings.lock().held_fundings.retain(|other| *other != key);
-                self.held_fundings.lock().insert(tx.compute_txid());
+                self.fundings.lock().insert(tx.compute_txid(), Funding::Saved);
                 broadcaster.broadcast_transactions(&[&tx]);
             }
         }

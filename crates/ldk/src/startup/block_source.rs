@@ -3,7 +3,6 @@
 use std::{collections::HashMap, ops::Deref, sync::Arc};
 
 use bitcoin::{BlockHash, Work, consensus};
-use lightning::util::persist::{CHANNEL_MANAGER_PERSISTENCE_KEY as MANAGER, KVStoreSync};
 use lightning_block_sync::{
     AsyncBlockSourceResult as Answer, BlockData, BlockHeaderData, BlockSource, BlockSourceError,
     poll::Validate,
@@ -107,7 +106,7 @@ impl<S: Deref<Target: BlockSource> + Send + Sync> BlockSource for GuardedSource<
 
 impl Desk {
     pub fn saved_height(&self) -> Option<u32> {
-        old_manager::height(&self.store.0.read("", "", MANAGER).ok()?)
+        old_manager::height(&self.commits.manager()?)
     }
 
     /// For a node that reads its blocks past [`GuardedSource`]. The store has yet to hear of those closes.

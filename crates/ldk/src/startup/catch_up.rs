@@ -12,7 +12,7 @@ use lightning::{
         chaininterface::{BroadcasterInterface, FeeEstimator},
         channelmonitor::ChannelMonitor,
     },
-    ln::channelmanager::AChannelManager,
+    ln::{channelmanager::AChannelManager, msgs::BaseMessageHandler},
     util::logger::Logger,
 };
 use lightning_block_sync::{
@@ -98,5 +98,10 @@ impl Guard {
             assert!(monitors.load(monitor), "the ChainMonitor has the monitor of channel {id} already");
         }
         self.desk.make_claims(manager, Turn::Collected);
+        // LDK panics if a channel that it has funded reaches its depth while it waits for a write, and blocks do not
+        // make it collect those that were saved before the start. No peer is there to get a message yet.
+        if manager.get_cm().list_channels().iter().any(|it| it.is_outbound && !it.is_channel_ready) {
+            drop(manager.get_cm().get_and_clear_pending_msg_events());
+        }
     }
 }

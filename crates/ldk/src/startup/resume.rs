@@ -59,6 +59,8 @@ pub(crate) fn resume(desk: &Arc<Desk>, given_up: &HashSet<KeysId>, place: Place)
 
     let is_at_home = is_current || home::read(&desk.store.0)? == Some(home::name(place));
     let missed_prunes = allow_for_a_backup(desk, &survey, is_current)?;
+    desk.resume_collecting(survey.channels.iter().map(|(record, _)| &**record), &owed)
+        .map_err(StartError::Store)?;
     let claims = desk.judge_saved_claims(claims, &survey);
     let (mut ledgers, mut lost_openings) = (Vec::new(), Vec::new());
     for (record, mut ledger) in survey.channels {

@@ -31,6 +31,7 @@ use tokio::{sync::oneshot, time::timeout};
 use super::{
     appender::Appender,
     caches::Caches,
+    collected::CollectedFlags,
     completions::Completions,
     delta::{Bytes, Chunked},
     keys,
@@ -39,13 +40,10 @@ use super::{
     repeated_claims::{Fields, RepeatedClaims},
     tokens::Tokens,
 };
-use crate::{TIMINGS, convert::LdkChannelId, desk::Desk};
+use crate::{CLAIM_NAMESPACE, PREIMAGE_NAMESPACE, TIMINGS, convert::LdkChannelId, desk::Desk};
 
 /// How long a change of the manager alone waits for a monitor's, which would otherwise have to wait for it.
 const MANAGER_ALONE_AFTER: Duration = Duration::from_millis(100);
-
-/// A loop that has begun no commit by then may be waiting for the caller's thread.
-const TIME_TO_COMMIT: Duration = Duration::from_millis(100);
 
 /// The timer would add too much to a shorter one.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
@@ -96,6 +94,7 @@ pub(crate) struct Commits {
     /// See [`crate::startup::migration::PROOFS`].
     pub old_proofs: Option<Arc<[u8]>>,
     pub(super) tokens: Tokens,
+    pub collected: CollectedFlags,
     pub staged: Mutex<Staged>,
     pub completions: Completions,
     pub caches: Arc<Caches>,
@@ -112,7 +111,12 @@ pub(crate) struct Commits {
 }
 
 impl Commits {
-    pub fn new(appender: Arc<Appender>, old_proofs: Option<Arc<[u8]>>, tokens: Tokens) -> Self {
+    pub fn new(
+        appender: Arc<Appender>,
+        old_proofs: Option<Arc<[u8]>>,
+        tokens: Tokens,
+        collected: CollectedFlags,
+    ) -> Self {
         let manager = Mutex::new(Chunked::of(appender.log().get(&keys::manager()).unwrap_or_default()));
         let has_run = AtomicBool::new(appender.log().get(keys::HAS_RUN).is_some());
         let (staged, completions, caches, repeated_claims, encoding, is_in_flight) = Default::default();
@@ -120,6 +124,7 @@ impl Commits {
             appender,
             old_proofs,
             tokens,
+            collected,
             staged,
             completions,
             caches,
@@ -142,6 +147,11 @@ impl Commits {
         let log = self.appender.log();
         let has_keys = |namespace| log.keys_under(&keys::join(namespace, "", "")).next().is_some();
         self.has_run() && (has_keys(MONITORS) || has_keys(ARCHIVE))
+    }
+
+    /// With the commit in flight.
+    pub fn manager(&self) -> Option<Bytes> {
+        self.appender.log().get(&keys::manager())
     }
 
     pub fn is_forked(&self) -> bool {
@@ -186,19 +196,19 @@ impl Commits {
         saved
     }
 
-    /// Whether the store gets the manager as it is now within `patience`. Only `process` makes a commit. If the caller
-    /// holds that up, it can learn no more than that a majority is there to take this node's next.
+    /// Whether the store gets the manager as it is now within `patience`. Only `process` makes a commit. So its own
+    /// thread can learn no more than that a majority is there to take this node's next.
     pub fn is_current_within(self: &Arc<Self>, patience: Duration) -> bool {
         let is_committer = *self.committer.lock() == Some(thread::current().id());
         let commits = self.clone();
         let outcome = async move {
             let mut saved = commits.save_next();
-            let mut pause = if is_committer { Duration::ZERO } else { TIME_TO_COMMIT };
+            let mut pause = if is_committer { Duration::ZERO } else { patience };
             loop {
                 if let Ok(saved) = timeout(pause, &mut saved).await {
                     return saved.map_err(|_| client::Error::Stopped);
                 }
-                if commits.unsaved_since.lock().is_none() {
+                if is_committer && commits.unsaved_since.lock().is_none() {
                     return commits.appender.cluster.insist(client::Writer::confirm).await;
                 }
                 pause = pause.max(SHORTEST_PAUSE);
@@ -226,7 +236,7 @@ impl Commits {
         if !completed.is_empty() {
             self.end_flight();
         }
-        completed.extend(self.completions.take_from_before_start());
+        completed.extend(self.completions.take_of_no_commit());
         completed
     }
 
@@ -242,13 +252,7 @@ impl Commits {
             return;
         }
         let mut last = self.manager.lock();
-        let mut cut = Cut {
-            staged: &self.staged,
-            taken: None,
-            fields: Fields::default(),
-            manager: Vec::with_capacity(last.len() * 9 / 8),
-        };
-        manager.write(&mut cut).expect("encoding to memory cannot fail");
+        let mut cut = Cut::through(&self.staged, manager, last.len() * 9 / 8);
         let (staged, started) = cut.taken.expect("a manager has a first byte");
         *self.encoding.lock() = started.elapsed();
         tracing::trace!(target: TIMINGS, encoding_us = started.elapsed().as_micros());
@@ -305,7 +309,23 @@ struct Cut<'a> {
     fields: Fields,
 }
 
-impl Cut<'_> {
+impl<'a> Cut<'a> {
+    fn through(staged: &'a Mutex<Staged>, manager: &impl Writeable, capacity: usize) -> Self {
+        let mut cut =
+            Self { staged, taken: None, fields: Fields::default(), manager: Vec::with_capacity(capacity) };
+        manager.write(&mut cut).expect("encoding to memory cannot fail");
+        // LDK drops a handled event without that lock, so the manager may lack one whose claim has come since. Anything
+        // else that has come may be newer than the manager.
+        let prefixes = [CLAIM_NAMESPACE, PREIMAGE_NAMESPACE].map(|namespace| keys::join(namespace, "", ""));
+        let is_claim = |key: &Key, bytes: &mut Option<Bytes>| {
+            bytes.is_some() && prefixes.iter().any(|prefix| key.starts_with(&**prefix))
+        };
+        if let Some((taken, _)) = &mut cut.taken {
+            taken.writes.extend(staged.lock().writes.extract_if(.., is_claim));
+        }
+        cut
+    }
+
     #[cold]
     fn take_staged(&mut self) {
         self.taken = Some((mem::take(&mut *self.staged.lock()), Instant::now()));
@@ -328,6 +348,26 @@ impl Writer for Cut<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Has these written between its two bytes.
+    struct Interrupted<'a>(&'a Mutex<Staged>, &'a [Key]);
+
+    impl Writeable for Interrupted<'_> {
+        fn write<W: Writer>(&self, writer: &mut W) -> io::Result<()> {
+            writer.write_all(&[0])?;
+            self.0.lock().writes.extend(self.1.iter().map(|key| (key.clone(), Some(Bytes::default()))));
+            writer.write_all(&[0])
+        }
+    }
+
+    #[test]
+    fn a_commit_has_the_claims_that_came_as_its_manager_was_encoded_and_no_monitor() {
+        let keys = [CLAIM_NAMESPACE, PREIMAGE_NAMESPACE, MONITORS].map(|it| keys::join(it, "", "key"));
+        let staged = Mutex::default();
+        let (taken, _) = Cut::through(&staged, &Interrupted(&staged, &keys), 0).taken.unwrap();
+        assert_eq!(Vec::from_iter(taken.writes.into_keys()), keys[..2]);
+        assert_eq!(Vec::from_iter(staged.into_inner().writes.into_keys()), keys[2..]);
+    }
 
     #[test]
     fn a_deadline_goes_with_its_commit() {

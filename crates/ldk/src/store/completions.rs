@@ -19,7 +19,7 @@ type Updates = Vec<(LdkChannelId, u64)>;
 #[derive(Default)]
 pub(crate) struct Completions {
     of_commit: Mutex<Updates>,
-    from_before_start: Mutex<Updates>,
+    of_no_commit: Mutex<Updates>,
     only_when_asked: AtomicBool,
 }
 
@@ -31,7 +31,11 @@ impl Completions {
     /// The manager that is saved with a new monitor is still waiting for it, and a start does not end that wait.
     /// The channel's next update would, and LDK would then send `channel_ready` with a later point than the first.
     pub fn add_first_of(&self, channel: LdkChannelId) {
-        self.from_before_start.lock().push((channel, 0));
+        self.add_at_once(channel, 0);
+    }
+
+    pub fn add_at_once(&self, channel: LdkChannelId, update: u64) {
+        self.of_no_commit.lock().push((channel, update));
     }
 
     /// LDK collects them in several calls, and only one of those goes on to free the channels' holding cells.
@@ -51,7 +55,7 @@ impl Completions {
         if is_held { Updates::new() } else { mem::take(&mut self.of_commit.lock()) }
     }
 
-    pub fn take_from_before_start(&self) -> Updates {
-        mem::take(&mut self.from_before_start.lock())
+    pub fn take_of_no_commit(&self) -> Updates {
+        mem::take(&mut self.of_no_commit.lock())
     }
 }

@@ -2,6 +2,7 @@
 
 mod appender;
 mod caches;
+mod collected;
 mod commits;
 mod completions;
 mod confirmed;
@@ -251,10 +252,10 @@ pub(crate) fn load(cluster: &Cluster, news: &Arc<News>) -> Result<Arc<Commits>, 
     let (lives, found) = cluster.block_on(async |cluster| putting::read(&cluster).await)?;
     let old_proofs =
         found.values.iter().find(|(id, _)| *id == migration::PROOFS).map(|(_, bytes)| bytes.clone());
-    let tokens = tokens::Tokens::among(&found);
+    let (tokens, collected) = (tokens::Tokens::among(&found), collected::CollectedFlags::among(&found));
     let mut log = Log::load(found.values.clone(), found.epoch).map_err(StartError::Store)?;
     log.follow_lives(lives);
     let confirmed = Confirmed::of(found.values.into_iter().map(Sheet::from).chain(log.large_sheets()));
     let appender = Appender::start(cluster.clone(), news.clone(), log, Putting::new(lives, confirmed));
-    Ok(Arc::new(Commits::new(appender, old_proofs, tokens)))
+    Ok(Arc::new(Commits::new(appender, old_proofs, tokens, collected)))
 }

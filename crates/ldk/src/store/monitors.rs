@@ -100,7 +100,7 @@ impl MonitorPersister {
     ) {
         let (mut stored, text) = (self.take_stored(name, monitor.get_latest_update_id()), name.to_string());
         let encoded = update.map(Writeable::encode);
-        encoded.iter().for_each(|encoded| self.pass_on_new_preimages(encoded));
+        encoded.iter().for_each(|encoded| self.pass_on_new_preimages(monitor, encoded));
         let step = match update.zip(encoded.as_deref()) {
             Some((update, encoded)) => self.prepare(monitor, update, encoded),
             None => awaited.and_then(|_| self.prepare_first(monitor)),
@@ -113,6 +113,11 @@ impl MonitorPersister {
         let is_whole_due = update.is_none() || stored.update_bytes > stored.whole_bytes;
         let whole =
             is_whole_due.then(|| [MONITOR_UPDATING_PERSISTER_PREPEND_SENTINEL, &monitor.encode()].concat());
+
+        // LDK panics if a channel that it has funded reaches its depth with an update in flight, and only this one can
+        // come so early. The `shutdown` and the closing signature wait for its commit by themselves.
+        let is_early_close =
+            awaited == Some(1) && encoded.as_deref().is_some_and(update_bytes::is_shutdown_script);
 
         let mut staged = self.commits.staged.lock();
         if let Some((update, encoded)) = update.zip(encoded.map(Arc::new)) {
@@ -133,7 +138,10 @@ impl MonitorPersister {
                 staged.writes.extend(updates.into_iter().map(|key| (key, None)));
             }
         }
-        staged.updates.extend(awaited.map(|id| (monitor.channel_id(), id)));
+        match awaited {
+            Some(id) if is_early_close => self.commits.completions.add_at_once(monitor.channel_id(), id),
+            _ => staged.updates.extend(awaited.map(|id| (monitor.channel_id(), id))),
+        }
         staged.steps.extend(step);
         staged.is_urgent = true;
         drop(staged);
@@ -188,8 +196,8 @@ impl MonitorPersister {
 
     /// A preimage that an adopted channel learns on chain reaches no signer, and the cluster does not watch there.
     /// LDK shows it only in the bytes of the incoming channel's update.
-    fn pass_on_new_preimages(&self, update: &[u8]) {
-        self.desk.note_taken_claim(update);
+    fn pass_on_new_preimages(&self, monitor: &Monitor, update: &[u8]) {
+        self.desk.note_taken_claim(update, || Some(self.desk.funded_by(&monitor.get_funding_script())?.id));
         if !self.desk.adopted.lock().is_empty() {
             self.desk.send_preimages_of_claims(update_bytes::possible_preimages(update));
         }

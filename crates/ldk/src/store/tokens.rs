@@ -6,12 +6,13 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    ops::Range,
     sync::{Arc, OnceLock},
 };
 
 use bitcoin::hashes::{Hash, sha256};
 use borsh::{BorshDeserialize, BorshSerialize};
-use client::{Error, MAX_VALUES, ValueId, Values};
+use client::{Error, ValueId, Values};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -21,7 +22,9 @@ use crate::startup::migration;
 /// No page begins like either.
 const TOKEN: [u8; 1] = [129];
 const FLAG: [u8; 1] = [131];
-const PUTS_AT_ONCE: usize = 16;
+pub(super) const PUTS_AT_ONCE: usize = 16;
+/// Above these flags and below the tokens, for [the other kind](super::collected).
+pub(super) const COLLECTED_IDS: Range<u32> = MARKS.end + (1 << 16)..MARKS.end + (1 << 16) + (1 << 14);
 
 /// What the store would have for the channel, had it taken the note.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -46,7 +49,6 @@ fn id_of(place: usize) -> ValueId {
 
 /// For a channel with no token. Another that shares the id is closed with it by the next start.
 fn flag_of(key: &str) -> ValueId {
-    const { assert!(MARKS.end + (2 << 16) <= MAX_VALUES) };
     let [high, low, ..] = sha256::Hash::hash(key.as_bytes()).to_byte_array();
     ValueId(MARKS.end + u32::from(u16::from_be_bytes([high, low])))
 }
@@ -75,7 +77,8 @@ impl Commits {
     }
 
     /// Once for each move, since no channel is adopted later.
-    pub async fn lay_tokens(self: Arc<Self>, all: Vec<StandIn>) -> Result<(), Error> {
+    pub async fn lay_tokens(self: Arc<Self>, mut all: Vec<StandIn>) -> Result<(), Error> {
+        all.truncate((migration::PROOFS.0 - COLLECTED_IDS.end) as usize);
         if all.is_empty() || self.tokens.laid.get().is_some() {
             return Ok(());
         }

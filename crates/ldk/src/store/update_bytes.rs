@@ -19,6 +19,7 @@ const HOLDER_STEPS: [u8; 2] = [0, 8];
 const PREIMAGE_STEP: u8 = 2;
 const REVOCATION_STEP: u8 = 3;
 const CLOSE_STEP: u8 = 4;
+const SHUTDOWN_SCRIPT_STEP: u8 = 5;
 /// Of that step's first field.
 const TYPE_AND_LENGTH: [u8; 2] = [0, 32];
 
@@ -40,6 +41,10 @@ pub(super) fn kind(update: &[u8]) -> Kind {
         Some(&CLOSE_STEP) => Kind::Close,
         _ => Kind::Other,
     }
+}
+
+pub(super) fn is_shutdown_script(update: &[u8]) -> bool {
+    update.get(FIRST_STEP) == Some(&SHUTDOWN_SCRIPT_STEP) && steps(update).len() == 1
 }
 
 /// Whether the update gives the monitor the commitment of ours on which the peer made this signature. The kind of

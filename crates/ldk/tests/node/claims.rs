@@ -11,7 +11,7 @@ use lab::Cluster;
 use ldk_rig::{
     closes,
     disk::Image,
-    payments::{self, Hop, Payment},
+    payments::{self, Hop, Path, Payment},
     scene::{self, Guarded},
     world::PATIENCE,
 };
@@ -19,7 +19,7 @@ use lightning::{
     chain::channelmonitor::HTLC_FAIL_BACK_BUFFER, events::Event,
     ln::channel_state::InboundHTLCStateDetails::AwaitingRemoteRevokeToRemoveFulfill,
 };
-use quorumwatch_ldk::PREIMAGE_NAMESPACE;
+use quorumwatch_ldk::{Notice, PREIMAGE_NAMESPACE};
 use trace::Op;
 
 fn hold_one(world: &mut Guarded, ab: &Hop) -> Result<Payment> {
@@ -268,4 +268,87 @@ pub fn on_a_closed_channel_one_that_the_node_has_cancelled_is_not_collected(
     world.run_until("the preimage", |world| saved(world).is_ok_and(|all| all.contains(&taken.preimage.0)))?;
     ensure!(saved(&world)? == [taken.preimage.0], "the cluster collects a payment that LDK has refused");
     Ok(())
+}
+
+pub fn a_later_payment_with_a_collected_hash_is_refunded(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let ab = world.open_path()?.ab;
+    let payment = hold_one(&mut world, &ab)?;
+    world.b().signing.collect(payment.preimage);
+    world.b().claim(payment.preimage);
+    world.run_until("the settlement", |world| world.has_ended(&payment) && !world.has_htlcs(ab.id))?;
+    world.books.sent.remove(&payment.hash);
+    let hops = [(world.b().id(), &ab, 600_000_000)];
+    payments::send_again(&world.a, &hops, world.b(), &payment, payments::EXPIRY_BLOCKS)?;
+    closes::hold(&mut world, &payment)?;
+    world.b().manager.fail_htlc_backwards(&payment.hash);
+    world.run_until("the refund", |world| world.books.failed.contains(&payment.hash))?;
+    world.run_until("the flag to go", |world| world.store_of_b().has_saved_its_flags())?;
+    world.save_b()?;
+    world.crash_b();
+    let flags = scene::read_values(cluster)?.1.into_values().filter(|value| value.len() == 1).count();
+    ensure!(flags == 0, "{flags} flags are left");
+    Ok(())
+}
+
+/// B refuses A's attempt while A is away. Returns the channel over which C can pay, and that attempt's expiry.
+fn refuse_an_attempt(cluster: &Arc<Cluster>) -> Result<(Guarded, Path, Payment, u32)> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let path = world.open_path()?;
+    world.pay_c(&path.bc, 1_000_000)?;
+    let payment = hold_one(&mut world, &path.ab)?;
+    let expiry = world.b().channel(path.ab.id)?.pending_inbound_htlcs[0].cltv_expiry;
+    world.a.hang_up();
+    world.turn()?;
+    world.b().manager.fail_htlc_backwards(&payment.hash);
+    world.b().manager.process_pending_htlc_forwards();
+    Ok((world, path, payment, expiry))
+}
+
+fn pay_again_from_c(world: &mut Guarded, bc: &Hop, payment: &Payment) -> Result<()> {
+    world.books.held.remove(&payment.hash);
+    world.books.failed.remove(&payment.hash);
+    let hops = [(world.b().id(), bc, 500_000_000)];
+    payments::send_again(&world.c, &hops, world.b(), payment, payments::EXPIRY_BLOCKS)?;
+    world.run_until("C's payment", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.has_ended(payment) && !world.has_htlcs(bc.id)
+    })?;
+    ensure!(world.books.sent.remove(&payment.hash), "B has failed the retry: {:?}", world.b().notices);
+    world.await_claims_of_b()
+}
+
+/// The cluster cannot tell it from a part of the payment. B is replaced before the close.
+pub fn a_refused_attempt_that_the_cluster_collects_is_named(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment, expiry) = refuse_an_attempt(cluster)?;
+    pay_again_from_c(&mut world, &path.bc, &payment)?;
+    let name = format!("500000000 msat that expires at {expiry} has the hash {}", payment.hash);
+    ensure!(!world.has_alarm(&name), "A can still take its refund");
+    world.replace_b()?;
+    world.books.expects_closes = true;
+    world.mine(expiry - 18 - cluster.chain().tip()?.height)?;
+    world.run_until("the alarm", |world| world.has_alarm(&name))?;
+    closes::mine_until(&mut world, "A to pay", |world| Ok(world.books.sent.contains(&payment.hash)))?;
+    let is_named = |notice: &&Notice| notice.to_string().contains(&payment.hash.to_string());
+    ensure!(world.b().notices.iter().filter(is_named).count() == 1, "B was told {:?}", world.b().notices);
+    Ok(())
+}
+
+pub fn one_that_is_refunded_is_not(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment, _) = refuse_an_attempt(cluster)?;
+    pay_again_from_c(&mut world, &path.bc, &payment)?;
+    ensure!(world.keys_of_b("quorumwatch_unasked").len() == 1, "B has not noted A's attempt alone");
+    world.connect_a()?;
+    world.run_until("the refund", |world| {
+        world.books.failed.contains(&payment.hash) && world.keys_of_b("quorumwatch_unasked").is_empty()
+    })?;
+    ensure!(!world.has_alarm(&payment.hash.to_string()), "B was told {:?}", world.b().notices);
+    Ok(())
+}
+
+pub fn an_expired_attempt_bars_no_retry(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment, expiry) = refuse_an_attempt(cluster)?;
+    world.mine(expiry - cluster.chain().tip()?.height)?;
+    world.run_until("the guard to see that", |world| world.b().signing.cluster_height() == expiry)?;
+    pay_again_from_c(&mut world, &path.bc, &payment)
 }

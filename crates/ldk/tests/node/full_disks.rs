@@ -16,7 +16,7 @@ use ldk_rig::{
     world::PATIENCE,
 };
 use lightning::{
-    chain::channelmonitor::Balance::MaybePreimageClaimableHTLC,
+    chain::channelmonitor::{Balance::MaybePreimageClaimableHTLC, HTLC_FAIL_BACK_BUFFER},
     ln::channel_state::{
         ChannelShutdownState::NotShuttingDown, InboundHTLCStateDetails::AwaitingRemoteRevokeToRemoveFulfill,
     },
@@ -515,6 +515,41 @@ pub fn a_preimage_that_the_node_hands_over_is_collected(cluster: &Arc<Cluster>) 
     world.mine(payments::EXPIRY_BLOCKS - 10)?;
     world.run_until("the close", |world| world.record(&ab).is_ok_and(|record| record.is_closing()))?;
     closes::mine_until(&mut world, "A to pay", |world| Ok(world.books.sent.contains(&payment.hash)))
+}
+
+/// LDK's deadline passes before there is room for the claim, and the cluster's own is 21 blocks later.
+fn collect_past_ldks_deadline(cluster: &Arc<Cluster>, is_killed: bool) -> Result<()> {
+    let (mut world, ab, payment) = hold_on_small_disks(cluster)?;
+    let deadline = world.b().channel(ab.id)?.pending_inbound_htlcs[0].cltv_expiry - HTLC_FAIL_BACK_BUFFER;
+    let fillers = fill(&mut world)?;
+    world.b().signing.collect(payment.preimage);
+    world.b().claim(payment.preimage);
+    world.run_until("the preimage", |world| world.record(&ab).is_ok_and(|it| it.preimages().count() == 1))?;
+    world.run_until("the flag", |world| world.store_of_b().has_saved_its_flags())?;
+    world.books.expects_closes = true;
+    world.mine(deadline - cluster.chain().tip()?.height)?;
+    if is_killed {
+        kill_on_full_disks(&mut world, &fillers)?;
+        world.start_b(Image::new())?;
+    } else {
+        fillers.iter().try_for_each(fs::remove_file)?;
+    }
+    world.connect_a()?;
+    world.run_until("the close", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.refusal().is_some() || world.has_ended(&payment)
+    })?;
+    closes::mine_until(&mut world, "the payment to end", |world| Ok(world.has_ended(&payment)))?;
+    ensure!(world.books.sent.contains(&payment.hash), "A is refunded what B has paid for");
+    Ok(())
+}
+
+pub fn no_refund_is_signed_for_a_payment_that_the_node_collects(cluster: &Arc<Cluster>) -> Result<()> {
+    collect_past_ldks_deadline(cluster, false)
+}
+
+pub fn nor_does_a_standby_sign_one(cluster: &Arc<Cluster>) -> Result<()> {
+    collect_past_ldks_deadline(cluster, true)
 }
 
 pub fn a_start_after_the_pruning_names_the_claim_in_an_alarm(cluster: &Arc<Cluster>) -> Result<()> {

@@ -301,6 +301,17 @@ fn main() -> Result<()> {
         crossings::on_full_disks_the_monitor_gets_the_secret_and_closes_without_the_claim,
         lost_forwards::nor_do_they_while_the_replicas_have_yet_to_see_that_close,
         lost_forwards::a_close_in_a_plain_blackout_holds_no_forward,
+        full_disks::no_refund_is_signed_for_a_payment_that_the_node_collects,
+        full_disks::nor_does_a_standby_sign_one,
+        claims::a_later_payment_with_a_collected_hash_is_refunded,
+        claims::a_refused_attempt_that_the_cluster_collects_is_named,
+        claims::one_that_is_refunded_is_not,
+        claims::an_expired_attempt_bars_no_retry,
+        store::a_failure_is_in_doubt_while_the_loop_stalls,
+        openings::a_node_starts_after_a_funding_that_its_manager_has_not_sent,
+        openings::a_close_outlasts_an_outage_in_which_its_funding_confirms,
+        splices::a_channel_that_was_spliced_before_its_move_closes_cooperatively,
+        splices::a_standby_finishes_its_forced_close,
     ];
     // Each other scene of images is the same as one of these until the machines go back.
     trials.extend(twins![

@@ -7,11 +7,14 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use bitcoin::Transaction;
 use lab::Cluster;
 use ldk_rig::{
     chain,
+    disk::Image,
     payments::Hop,
     scene::{self, Guarded, refused},
+    services,
     world::{CHANNEL_SAT, PATIENCE},
 };
 
@@ -108,20 +111,8 @@ pub fn a_channel_is_announced_at_the_first_block_after_a_late_signature(
 /// A peer ignores an announcement's signatures until it has `channel_ready`, and LDK sends them only once.
 pub fn an_announcement_does_not_overtake_channel_ready(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster)?;
-    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
-    world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
-    world.commit_b()?;
-    world.b.as_mut().expect("B is on").read_mail()?;
-    world.run_guard_until("B's monitor", |world| !world.keys_of_b("monitors").is_empty())?;
-    // LDK hears none of the cluster's answers from here, and so lacks the point that its `channel_ready` needs.
-    let started = Instant::now();
-    let funding = loop {
-        ensure!(started.elapsed() < PATIENCE, "the funding was never released");
-        match world.b().send()?.pop() {
-            Some(funding) => break funding,
-            None => thread::sleep(Duration::from_millis(1)),
-        }
-    };
+    // LDK hears none of the cluster's answers, and so lacks the point that its `channel_ready` needs.
+    let funding = take_the_funding(&mut world)?;
     chain::broadcast(cluster.chain(), &funding)?;
     cluster.chain().mine(6)?;
     world.b().follow_chain(cluster)?;
@@ -131,4 +122,60 @@ pub fn an_announcement_does_not_overtake_channel_ready(cluster: &Arc<Cluster>) -
     world.run_until("the signature", |world| !world.b().signing.awaits_announcement_signature())?;
     world.mine(1)?;
     world.run_until("C's announcement", |world| !world.c.graph.read_only().channels().is_empty())
+}
+
+/// The cluster has its first commitment. B's `process` has not run since the monitor's commit began.
+fn take_the_funding(world: &mut Guarded) -> Result<Transaction> {
+    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
+    world.run_peers_to("funding_signed", |world| !world.c.monitors.list_monitors().is_empty())?;
+    world.commit_b()?;
+    world.b.as_mut().expect("B is on").read_mail()?;
+    world.run_guard_until("B's monitor", |world| !world.keys_of_b("monitors").is_empty())?;
+    let (b, started) = (world.b(), Instant::now());
+    loop {
+        ensure!(started.elapsed() < PATIENCE, "the funding never came");
+        let listed = pollster::block_on(world.cluster.observer().list_all());
+        let is_closable = listed.is_ok_and(|all| all.iter().any(|it| it.holder_number.is_some()));
+        ensure!(b.send()?.is_empty(), "B has sent a funding that its saved manager still holds");
+        if let Some(funding) = b.host.outgoing.lock().pop_if(|_| is_closable) {
+            return Ok(funding);
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Release 0.7.0 could leave such a store.
+pub fn a_node_starts_after_a_funding_that_its_manager_has_not_sent(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let funding = take_the_funding(&mut world)?;
+    world.crash_b();
+    chain::broadcast(cluster.chain(), &funding)?;
+    world.mine(6)?;
+    world.b_identity.syncs_first = true;
+    world.restart_b(Image::new())?;
+    world.run_until("B's channel", |world| world.b().manager.list_usable_channels().len() == 1)
+}
+
+/// Without an upfront script, the close begins with an update of the monitor.
+pub fn a_close_outlasts_an_outage_in_which_its_funding_confirms(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let mut config = services::config();
+    config.channel_handshake_config.commit_upfront_shutdown_pubkey = false;
+    world.b().manager.set_current_config(config);
+    world.offer_c_a_channel(CHANNEL_SAT, 0)?;
+    world.run_until("the funding", |world| !world.books.broadcast_by_b.is_empty())?;
+    world.save_b()?;
+    let id = world.b().manager.list_channels()[0].channel_id;
+    world.books.expects_closes = true;
+    world.begin_outage()?;
+    world.b().manager.close_channel(&id, &world.c.id()).map_err(refused)?;
+    world.turn()?;
+    cluster.chain().mine(6)?;
+    world.b().connect_blocks(cluster)?;
+    world.c.follow_chain(cluster)?;
+    world.on(0..5, |replica| trace::Op::Resume { replica })?;
+    world.keep_c_connected_until("the close", |world| world.b().channel(id).is_err())?;
+    ensure!(world.books.objections_of_b.is_empty() && world.refusal().is_none(), "the close was forced");
+    world.save_b()?;
+    world.replace_b()
 }

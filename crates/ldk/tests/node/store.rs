@@ -116,3 +116,23 @@ pub fn a_failure_that_is_not_saved_is_in_doubt(cluster: &Arc<Cluster>) -> Result
         !world.b().signing.may_have_been_paid(id, Some(waiting.hash))
     })
 }
+
+/// The cluster is there all the while.
+pub fn a_failure_is_in_doubt_while_the_loop_stalls(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    world.save_b()?;
+    let guard = world.b().signing.clone();
+    let ask = || {
+        let (guard, id) = (guard.clone(), lightning::ln::channelmanager::PaymentId([1; 32]));
+        std::thread::spawn(move || guard.may_have_been_paid(id, None))
+    };
+    ensure!(ask().join().is_ok_and(|may| may), "a failure that no commit has is said to be sure");
+    let mut asked = Some(ask());
+    world.run_until("the doubt to end", |_| {
+        let answer = asked.take_if(|it| it.is_finished()).map(|it| it.join().is_ok_and(|may| !may));
+        if answer == Some(false) {
+            asked = Some(ask());
+        }
+        answer == Some(true)
+    })
+}
