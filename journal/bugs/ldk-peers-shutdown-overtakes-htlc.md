@@ -1,4 +1,4 @@
-# A peer's `shutdown` that overtakes its own HTLC by over half a second forces the close of an LDK channel
+# A peer's `shutdown` that overtakes its own HTLC by over half a second forces the close of a channel that the LDK node funds
 
 - State: limit
 - Harm: stops
@@ -14,4 +14,4 @@ No wait covers every peer: one with a slow disk and one with no HTLC send the sa
 
 **The bound.** That one channel closes by force, as the peer could have made it do anyway. Our balance is swept less the fees of the close, and the other channels go on.
 
-**A second reader** names a fix to try where the peer funds: holding its `shutdown` until its `closing_signed`.
+**Fixed where the peer funds.** Its `shutdown` is held until its `closing_signed`, or for two minutes. `nor_does_a_funders_however_late` in the same file shows it.

@@ -231,3 +231,17 @@ fn a_payment_that_may_be_settled_is_won_though_blocks_use_up_its_grace() {
     }
     assert_eq!(won, 3);
 }
+
+#[test]
+fn an_attempt_that_had_ended_before_its_channel_closed_bars_no_retry() {
+    let mut world = World::new();
+    let [first, second, onward] = [(); 3].map(|()| world.open());
+    let attempt = world.htlc(Received, 0, SAT, 300);
+    world.carry(first, &[attempt]).unwrap();
+    world.carry(first, &[]).unwrap();
+    world.close(&[first], 1);
+    world.mine(2);
+    world.wait(2000);
+    world.carry(second, &[attempt]).unwrap();
+    world.carry(onward, &[world.htlc(Offered, 0, SAT, 200)]).unwrap();
+}

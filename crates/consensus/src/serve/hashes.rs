@@ -251,6 +251,9 @@ fn lists(record: &Channel) -> SmallVec<[&[Htlc]; 6]> {
     lists
 }
 
+/// An HTLC that only a revoked commitment lists has ended, and the payer may try its hash again elsewhere.
 pub(crate) fn received_by(record: &Channel) -> Vec<HashPrefix> {
-    index::hashes(&lists(record), Direction::Received, prefix).into_vec()
+    let unrevoked = record.states().flat_map(|state| record.unrevoked_commitments(state));
+    let lists = Vec::from_iter(unrevoked.map(|commitment| &*commitment.htlcs));
+    index::hashes(&lists, Direction::Received, prefix).into_vec()
 }

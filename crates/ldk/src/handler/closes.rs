@@ -15,6 +15,8 @@ use crate::{convert::LdkChannelId, payments::bursts::Link, store::Saving};
 
 /// No message tells that no HTLC will follow. The peer's own follow within one write to its disk.
 const TIME_FOR_LATE_HTLCS: Duration = Duration::from_millis(500);
+/// But a peer that funds tells so with its `closing_signed`. LDK's own timer for that has not begun.
+const TIME_FOR_A_FUNDER: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct HeldBack {
@@ -22,7 +24,7 @@ pub(super) struct HeldBack {
     /// the channel for disconnected and run no timer on it, while the peer's other channels go on.
     parked: HashMap<(PublicKey, LdkChannelId), (Option<MessageSendEvent>, Option<ChannelReestablish>)>,
     shutdowns: Vec<HeldShutdown>,
-    /// Peers' answers to our `shutdown`, which may have overtaken their HTLCs in the same way, and when each came.
+    /// Peers' answers to our `shutdown`, which may have overtaken their HTLCs in the same way, and when each is due.
     answers: HashMap<Link, (Shutdown, Instant)>,
 }
 
@@ -64,8 +66,9 @@ impl HeldBack {
         resumed.map(|((peer, _), (ours, theirs))| (peer, ours, theirs)).collect()
     }
 
-    pub fn keep_answer(&mut self, peer: PublicKey, shutdown: &Shutdown) {
-        self.answers.entry((peer, shutdown.channel_id)).or_insert((shutdown.clone(), Instant::now()));
+    pub fn keep_answer(&mut self, peer: PublicKey, shutdown: &Shutdown, peer_funds: bool) {
+        let due = Instant::now() + if peer_funds { TIME_FOR_A_FUNDER } else { TIME_FOR_LATE_HTLCS };
+        self.answers.entry((peer, shutdown.channel_id)).or_insert((shutdown.clone(), due));
     }
 
     pub fn take_answer(&mut self, link: Link) -> Option<Shutdown> {
@@ -74,9 +77,7 @@ impl HeldBack {
 
     /// LDK takes none while the peer has yet to sign for an HTLC.
     pub fn take_due_answers(&mut self, is_adding: impl Fn(Link) -> bool) -> Vec<(PublicKey, Shutdown)> {
-        let due = self
-            .answers
-            .extract_if(|link, (_, came)| came.elapsed() >= TIME_FOR_LATE_HTLCS && !is_adding(*link));
+        let due = self.answers.extract_if(|link, (_, due)| *due <= Instant::now() && !is_adding(*link));
         due.map(|((peer, _), (shutdown, _))| (peer, shutdown)).collect()
     }
 

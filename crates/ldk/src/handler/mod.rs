@@ -258,8 +258,10 @@ impl<M: Deref<Target: AChannelManager>, K: Deref<Target: NodeSigner>> ChannelMes
         if self.unheard.contains((peer, shutdown.channel_id)) {
             return;
         }
-        match self.open_channel(peer, shutdown.channel_id).and_then(|ldk| ldk.channel_shutdown_state) {
-            Some(ChannelShutdownState::ShutdownInitiated) => self.closes.lock().keep_answer(peer, shutdown),
+        match self.open_channel(peer, shutdown.channel_id) {
+            Some(ldk) if ldk.channel_shutdown_state == Some(ChannelShutdownState::ShutdownInitiated) => {
+                self.closes.lock().keep_answer(peer, shutdown, !ldk.is_outbound)
+            }
             _ => self.ldk().handle_shutdown(peer, shutdown),
         }
     }
@@ -284,6 +286,10 @@ impl<M: Deref<Target: AChannelManager>, K: Deref<Target: NodeSigner>> ChannelMes
     fn handle_open_channel(&self, peer: PublicKey, open: &msgs::OpenChannel) {
         let mut open = open.clone();
         self.desk.limiting.terms.lower_slots_in_open(&mut open, Side::Counterparty);
+        self.desk
+            .limiting
+            .terms
+            .note_dust_limit(open.common_fields.funding_pubkey, open.common_fields.dust_limit_satoshis);
         self.ldk().handle_open_channel(peer, &open);
     }
 
@@ -291,6 +297,10 @@ impl<M: Deref<Target: AChannelManager>, K: Deref<Target: NodeSigner>> ChannelMes
         let (mut accept, channels) =
             (accept.clone(), self.manager.get_cm().list_channels_with_counterparty(&peer));
         self.desk.limiting.terms.lower_slots_in_accept(&mut accept, Side::Counterparty, &channels);
+        self.desk
+            .limiting
+            .terms
+            .note_dust_limit(accept.common_fields.funding_pubkey, accept.common_fields.dust_limit_satoshis);
         self.ldk().handle_accept_channel(peer, &accept);
     }
 

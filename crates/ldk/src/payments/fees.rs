@@ -4,6 +4,7 @@
 //! trimmed HTLC costs less than an output does at that rate, and the slots bound the dust too.
 
 use std::{
+    collections::VecDeque,
     ops::Deref,
     sync::{
         Arc,
@@ -11,7 +12,8 @@ use std::{
     },
 };
 
-use channel::{ChannelLimits, ChannelParams, Commitment, MAX_HTLCS, OwnFees, Side, Step};
+use bitcoin::secp256k1::PublicKey;
+use channel::{ChannelLimits, ChannelParams, Commitment, MAX_HTLCS, OwnFees, Point, Side, Step};
 use lightning::{
     chain::chaininterface::{ConfirmationTarget, FeeEstimator},
     ln::{
@@ -32,6 +34,7 @@ use crate::{convert::LdkChannelId, payments::bursts::Link, signing::ledger::Ledg
 /// Any channel may pay this, so it is the cap until the guard has seen them all.
 const LEAST_CAP_PER_KW: u32 = ChannelLimits::USUAL.feerate_sat_vb * 250;
 pub(crate) const LDKS_MOST_DUST_LIMIT_SAT: u64 = 546;
+const OPENINGS_KEPT: usize = 1024;
 
 /// The `ChannelManager`'s fee estimator, from [`Guard::fee_estimator`](crate::Guard::fee_estimator).
 pub struct CappedFees<F> {
@@ -62,9 +65,24 @@ pub(crate) struct Terms {
     cap_per_kw: Arc<AtomicU32>,
     /// The node's, when LDK last asked.
     estimate_per_kw: Arc<AtomicU32>,
+    /// Of the latest openings, by the peer's funding key. LDK shows them to no signer.
+    dust_limits: Mutex<VecDeque<(Point, u64)>>,
 }
 
 impl Terms {
+    pub fn note_dust_limit(&self, funding_key: PublicKey, sat: u64) {
+        let mut limits = self.dust_limits.lock();
+        limits.push_front((Point(funding_key.serialize()), sat.min(LDKS_MOST_DUST_LIMIT_SAT)));
+        limits.truncate(OPENINGS_KEPT);
+    }
+
+    /// The most that the peer's dust limit can be, for a channel that is being opened.
+    pub fn peers_dust_limit_sat(&self, params: &ChannelParams) -> u64 {
+        let limits = self.dust_limits.lock();
+        let stated = limits.iter().filter(|(key, _)| *key == params.counterparty.keys.funding);
+        stated.map(|(_, sat)| *sat).max().unwrap_or(LDKS_MOST_DUST_LIMIT_SAT)
+    }
+
     pub fn cap<F>(&self, estimator: F) -> CappedFees<F> {
         self.is_rate_capped.store(true, Ordering::Relaxed);
         CappedFees {

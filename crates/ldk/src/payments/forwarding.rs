@@ -36,6 +36,8 @@ const FRESH: Duration = Duration::from_secs(1);
 pub(crate) struct Forwarding {
     /// Why the cluster or the store takes no forward at all.
     objection: Option<String>,
+    /// The node may then forward over a guarded channel that it has yet to open.
+    intercepts: bool,
     declined_at: Option<Instant>,
     measure: Option<Measure>,
     /// The greatest height of the cluster's that LDK has had its time for, and the next with when it was heard.
@@ -80,6 +82,8 @@ impl Desk {
     }
 
     pub fn follow_forwarding(&self, manager: &impl AChannelManager) {
+        let intercepts = manager.get_cm().get_current_config().accept_intercept_htlcs;
+        self.forwarding.lock().intercepts = intercepts;
         self.objection_to_forwards(manager).into_iter().for_each(|cause| self.note_decline(&cause));
         let mut bursts = self.bursts.lock();
         if bursts.is_look_due(Instant::now()) {
@@ -168,7 +172,7 @@ impl Desk {
         let (room, asked_at) = (self.commits.appender.room(), Instant::now());
         let (cover, objection) = if !room.fits_forwards() {
             (None, Some(room.describe()))
-        } else if !self.has_channels() {
+        } else if !self.has_channels() && !self.forwarding.lock().intercepts {
             // The cluster has no part in a forward between adopted channels.
             (None, None)
         } else {

@@ -134,7 +134,8 @@ async fn decide(desk: &Desk, channel: &Guarded) -> Result<(), Error> {
 
 async fn save(desk: &Desk, channel: &Guarded, step: Step) -> Result<(), Error> {
     let began = Instant::now();
-    let counterparty_dust_limit_sat = Some(crate::payments::fees::LDKS_MOST_DUST_LIMIT_SAT);
+    let counterparty_dust_limit_sat =
+        step.open.as_ref().map(|params| desk.limiting.terms.peers_dust_limit_sat(params));
     let statement = || client::Statement { counterparty_dust_limit_sat, ..Default::default() };
     let update = || {
         desk.cluster.insist_unless_lost(channel.id, |writer| {

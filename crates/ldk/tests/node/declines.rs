@@ -183,6 +183,16 @@ pub fn forwards_onto_an_adopted_channel_count_against_the_wallet(cluster: &Arc<C
 pub fn no_htlc_is_intercepted_while_forwards_are_declined(cluster: &Arc<Cluster>) -> Result<()> {
     let mut world: Guarded = scene::start(cluster)?;
     let path = world.open_path()?;
+    decline_intercepts(world, path)
+}
+
+/// It could open its first guarded channel just in time.
+pub fn nor_by_a_node_that_has_only_adopted_channels(cluster: &Arc<Cluster>) -> Result<()> {
+    let (world, path) = crate::adopted_backups::adopt(cluster)?;
+    decline_intercepts(world, path)
+}
+
+fn decline_intercepts(mut world: Guarded, path: Path) -> Result<()> {
     let config = UserConfig { accept_intercept_htlcs: true, ..world.b().manager.get_current_config() };
     world.b().manager.set_current_config(config);
     let mut by_hand = path;

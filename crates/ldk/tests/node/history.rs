@@ -9,6 +9,7 @@ use ldk_rig::{
     scene::{self, Guarded, refused},
     world::{CHANNEL_SAT, PATIENCE},
 };
+use lightning::ln::msgs::{BaseMessageHandler, MessageSendEvent};
 
 use crate::recoveries::expect_swept;
 
@@ -69,5 +70,31 @@ pub fn an_htlc_after_the_peers_shutdown_forces_no_close(cluster: &Arc<Cluster>) 
     ensure!(world.has_ended(&late), "C's payment is left pending");
     expect_swept(&mut world, CHANNEL_SAT - SAT)?;
     ensure!(world.b().channel(path.ab.id)?.is_usable, "B has lost another channel");
+    Ok(())
+}
+
+/// The same with A, which has funded its channel, and whose disk takes seconds.
+pub fn nor_does_a_funders_however_late(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let ab = world.open_path()?.ab;
+    world.save_b()?;
+    world.books.expects_closes = true;
+    world.b().manager.close_channel(&ab.id, &world.a.id()).map_err(refused)?;
+    world.run_b_until("B's shutdown", |world| world.a.has_mail())?;
+    let late = payments::send_to_b(&world, &ab, 200_000)?;
+    world.a.read_mail()?;
+    for message in world.a.manager.get_and_clear_pending_msg_events() {
+        if let MessageSendEvent::SendShutdown { msg, .. } = message {
+            world.b().handler.handle_shutdown(world.a.id(), &msg);
+        }
+    }
+    world.run_b_for(std::time::Duration::from_secs(2))?;
+    world.run_until("the close", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.b().channel(ab.id).is_err()
+    })?;
+    let is_cooperative = world.record(&ab)?.seal.as_ref().is_some_and(|seal| seal.intent.is_cooperative());
+    ensure!(is_cooperative, "the close was forced: {:?}", world.books.objections_of_b);
+    ensure!(world.has_ended(&late), "A's payment is left pending");
     Ok(())
 }

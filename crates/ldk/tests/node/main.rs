@@ -312,6 +312,9 @@ fn main() -> Result<()> {
         openings::a_close_outlasts_an_outage_in_which_its_funding_confirms,
         splices::a_channel_that_was_spliced_before_its_move_closes_cooperatively,
         splices::a_standby_finishes_its_forced_close,
+        history::nor_does_a_funders_however_late,
+        openings::a_peers_small_channel_is_judged_by_its_own_dust_limit,
+        declines::nor_by_a_node_that_has_only_adopted_channels,
     ];
     // Each other scene of images is the same as one of these until the machines go back.
     trials.extend(twins![

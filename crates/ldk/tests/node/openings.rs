@@ -179,3 +179,10 @@ pub fn a_close_outlasts_an_outage_in_which_its_funding_confirms(cluster: &Arc<Cl
     world.save_b()?;
     world.replace_b()
 }
+
+/// The least that LND takes by default. It could not bear a dust limit of 546 sat, and A's is 354.
+pub fn a_peers_small_channel_is_judged_by_its_own_dust_limit(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    world.a.manager.create_channel(world.b().id(), 20_000, 0, 0, None, None).map_err(refused)?;
+    world.run_until("B's signature", |world| !world.a.monitors.list_monitors().is_empty())
+}

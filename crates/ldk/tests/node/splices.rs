@@ -72,7 +72,9 @@ fn adopt_a_spliced_channel(cluster: &Arc<Cluster>) -> Result<(Guarded, Hop)> {
     set_rejection(&stock.c, false);
     splice_out(cluster, stock.b(), &bc)?;
     let spends_it = |tx: &Transaction| tx.input.iter().any(|input| input.previous_output == bc.funding);
-    stock.run_until("the splice", |world| world.books.broadcast_by_b.iter().any(spends_it) && !world.c.has_mail())?;
+    stock.run_until("the splice", |world| {
+        world.books.broadcast_by_b.iter().any(spends_it) && !world.c.has_mail()
+    })?;
     stock.mine(6)?;
     stock.run_until("the new funding", |world| {
         let ends = [world.b().channel(bc.id), world.c.channel(bc.id)];

@@ -81,10 +81,7 @@ pub fn a_close_outlasts_an_outage_that_holds_its_last_step(cluster: &Arc<Cluster
     world.books.expects_closes = true;
     world.b().manager.close_channel(&funded_by_peer.id, &world.c.id()).map_err(refused)?;
     world.run_until("C's shutdown", |world| {
-        world
-            .b()
-            .channel(funded_by_peer.id)
-            .is_ok_and(|end| end.channel_shutdown_state == Some(ResolvingHTLCs))
+        world.c.channel(funded_by_peer.id).is_ok_and(|end| end.channel_shutdown_state == Some(ResolvingHTLCs))
     })?;
     world.b().claim(payment.preimage);
     world.run_peers_to("C's last commitment", |world| world.books.sent.contains(&payment.hash))?;
