@@ -3,6 +3,7 @@
 - State: limit
 - Harm: money
 - Found by: a developer, by reading
+- Test: `a_paused_nodes_offer_is_void_long_before_its_payer_is_refunded` in `crates/claims/tests/chain/outcomes.rs`
 
 **How it would show.** The writer signs an offer that is in time. The node then stands still until the payer has taken the incoming HTLC back, wakes, and sends `commitment_signed`. The payee claims with the preimage.
 
@@ -15,4 +16,4 @@ An unguarded or adopted onward channel has no such close, and is as safe as on a
 
 Both connectors check once more as the message leaves the node, which leaves only a pause within that moment. A node on the gateway has the writer's check alone.
 
-**Checked** by a second reader: a check in the socket's own thread, or a watchdog, can be paused with the node, and a peer can hold bytes that it has already read. The code closes for an offer in any saved state or tail, two blocks after its expiry, as the bound needs. No test pauses a node with the signatures in hand.
+**Checked** by a second reader: a check in the socket's own thread, or a watchdog, can be paused with the node, and a peer can hold bytes that it has already read. The code closes for an offer in any saved state or tail, two blocks after its expiry, as the bound needs.

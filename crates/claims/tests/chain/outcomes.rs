@@ -1,8 +1,8 @@
 //! The chain decides an HTLC that has an output, so it has one outcome wherever its preimage turns up.
 
 use bitcoin::{OutPoint, Transaction};
-use channel::ChannelName;
 use channel::Direction::{Offered, Received};
+use channel::{ChannelName, Step};
 use quorum::{Condition, replicas};
 use writer::Operation;
 
@@ -136,7 +136,7 @@ fn twins_do_not_fail_if_the_commitment_has_paid_the_peer_for_one() {
     let parts = [world.htlc(Offered, 0, SAT, 5); 2];
     world.carry(onward, &parts).unwrap();
     world.save_preimages(incoming, [0]);
-    let step = channel::Step { counterparty: None, ..world.step_carrying(onward, &parts[..1]) };
+    let step = Step { counterparty: None, ..world.step_carrying(onward, &parts[..1]) };
     world.save(onward, step).unwrap();
     world.mine(25);
     assert!(world.chain.confirmed_spender(output_of(&world, onward, SAT)).is_some());
@@ -244,4 +244,36 @@ fn an_attempt_that_had_ended_before_its_channel_closed_bars_no_retry() {
     world.wait(2000);
     world.carry(second, &[attempt]).unwrap();
     world.carry(onward, &[world.htlc(Offered, 0, SAT, 200)]).unwrap();
+}
+
+/// The bound of a limit: in one step, the two read like a failed offer and its new twin.
+#[test]
+fn crossed_commitments_that_are_declined_together_are_saved_apart() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    let offered = world.htlc(Offered, 0, SAT, 3);
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 75)]).unwrap();
+    world.carry(onward, &[offered]).unwrap();
+    world.mine(3);
+    let theirs = Step { holder: None, ..world.step_carrying(onward, &[offered]) };
+    let ours = Step { holder: world.step_carrying(onward, &[]).holder, ..Step::default() };
+    let both = world.save(onward, Step { holder: ours.holder.clone(), ..theirs.clone() });
+    assert_eq!(both.err(), Some(quorum::Refusal::Forward(policy::Undefended::Expired).into()));
+    [theirs, ours].into_iter().for_each(|step| _ = world.save(onward, step).unwrap());
+}
+
+/// The bound of a limit: the node stands still with the signatures on a forward, which only the cluster knows of.
+#[test]
+fn a_paused_nodes_offer_is_void_long_before_its_payer_is_refunded() {
+    let mut world = World::new();
+    let [incoming, onward] = [world.open(), world.open()];
+    world.carry(incoming, &[world.htlc(Received, 0, SAT, 10 + 36)]).unwrap();
+    let step = world.step_carrying(onward, &[world.htlc(Offered, 0, SAT, 10)]);
+    world.save(onward, Step { holder: None, ..step }).unwrap();
+    world.writers.clear();
+    world.mine(10 + 2 + 6);
+    assert!(world.is_closed(onward));
+    let close = world.chain.spender(world.funding(onward)).unwrap();
+    assert!(close.transaction.output.iter().all(|output| output.value.to_sat() != SAT));
+    assert!(!world.is_sealed_anywhere(incoming));
 }
