@@ -8,6 +8,8 @@
 //!
 //! [`protocol`] reads and writes the messages, and [`rules`] decides. Neither does any I/O.
 
+#![deny(clippy::print_stderr)]
+
 pub mod commands;
 pub mod folder;
 pub mod plugin;
@@ -19,3 +21,9 @@ pub mod signer;
 pub mod socket;
 pub mod stock;
 pub mod tap;
+
+/// Writes a line to standard error. That may be a terminal which has been closed, where `eprintln!` would panic.
+pub fn say(line: impl std::fmt::Display) {
+    use std::io::Write;
+    _ = writeln!(std::io::stderr(), "quorumwatch-cln: {line}");
+}

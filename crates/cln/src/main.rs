@@ -1,6 +1,6 @@
 use std::{path::PathBuf, process::ExitCode};
 
-use quorumwatch_cln::{commands, plugin, signer, stock::Daemon, tap};
+use quorumwatch_cln::{commands, plugin, say, signer, stock::Daemon, tap};
 
 fn main() -> ExitCode {
     let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
@@ -17,7 +17,7 @@ fn main() -> ExitCode {
     };
     outcome.map_or_else(
         |error| {
-            eprintln!("quorumwatch-cln: {error:#}");
+            say(format_args!("{error:#}"));
             ExitCode::FAILURE
         },
         |()| ExitCode::SUCCESS,

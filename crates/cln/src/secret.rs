@@ -8,7 +8,7 @@ use std::{
     io::{ErrorKind, Write},
     os::{fd::AsRawFd, unix::fs::symlink},
     path::Path,
-    process::Command,
+    process::{Child, Command},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -79,7 +79,7 @@ fn replace_seal(path: &Path, seal: &[u8]) -> Result<()> {
 }
 
 /// The stock signer reads a sealed secret from memory, through a link in the connector's folder.
-pub fn spawn_with_it(mut hsmd: Command) -> Result<()> {
+pub fn spawn_with_it(mut hsmd: Command) -> Result<Child> {
     let contents = match fs::read(FILE) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         contents => contents.context("cannot read hsm_secret")?,
@@ -87,12 +87,12 @@ pub fn spawn_with_it(mut hsmd: Command) -> Result<()> {
     let (seal, secret) = split(&contents);
     take_back();
     if seal.is_empty() {
-        return Ok(hsmd.spawn().map(drop)?);
+        return Ok(hsmd.spawn()?);
     }
     let mut plain = File::from(memfd_create(FILE, MemfdFlags::empty())?);
     plain.write_all(secret)?;
     symlink(format!("/proc/self/fd/{}", plain.as_raw_fd()), folder::path(FILE))?;
-    Ok(hsmd.current_dir(folder::NAME).spawn().map(drop)?)
+    Ok(hsmd.current_dir(folder::NAME).spawn()?)
 }
 
 /// Once it has been read. To any other program the link would show one of its own files.

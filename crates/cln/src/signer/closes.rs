@@ -18,6 +18,8 @@ const FORCED_WITHIN_BLOCKS: u16 = 6;
 const COOPERATIVE_WITHIN_BLOCKS: u32 = 144;
 /// So that a stream which ends at once does not spin.
 const RESUBSCRIBE_AFTER: Duration = Duration::from_millis(100);
+const MOST_LOOKS: usize = 30;
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 impl Node {
     pub async fn close_cooperatively(&'static self, channel: &Arc<Channel>, closing: Closing) -> Result<()> {
@@ -51,12 +53,27 @@ impl Node {
                 return;
             }
             self.catch_up(&channel, txid).await;
-            let is_ordered = match self.rpc().await.channel(channel.bolt_id).await {
-                Ok(listed) => listed.is_close_ordered() || self.has_unseen_claim(&channel, &listed).await,
-                Err(_) => false,
+            let is_ordered = match self.look_up_close(&channel).await {
+                Some(listed) => listed.is_close_ordered() || self.has_unseen_claim(&channel, &listed).await,
+                None => false,
             };
             self.freeze(&channel, is_ordered).await;
         });
+    }
+
+    /// `None` if the node has forgotten the channel, or keeps failing to tell, since the close must go on all the same.
+    async fn look_up_close(&self, channel: &Channel) -> Option<Listed> {
+        let id = channel.bolt_id;
+        for _ in 0..MOST_LOOKS {
+            match self.rpc().await.channels(json!({ "channel_id": id.to_string() })).await {
+                Ok(mut found) => return found.pop(),
+                Err(error) => {
+                    tracing::warn!("cannot tell whether the close of channel {id} was ordered: {error:#}")
+                }
+            }
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        }
+        None
     }
 
     /// A plugin's preimage shows only once the close has confirmed, so the cluster cannot tell what that is worth.

@@ -1,13 +1,17 @@
-//! Notices the node's own troubles, and shows them in its log, in the metrics and to the replicas.
+//! One watch from the signer's start to its exit. It ends a node that cannot go on, and shows any other trouble in the
+//! log, in the metrics and to the replicas.
 
 use std::{
+    future::pending,
     net::TcpListener,
+    process::Child,
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use channel::ChannelId;
+use client::Writer;
 use parking_lot::Mutex;
 use prometheus_client::{
     encoding::text::encode,
@@ -15,21 +19,27 @@ use prometheus_client::{
     registry::Registry,
 };
 use quorum::Trouble;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
 use wire::monitoring::{Endpoint, Page};
 
-use super::node::Node;
-use crate::rules::guarded::Stage;
+use super::{log, node::Node};
+use crate::{rules::guarded::Stage, say};
 
 pub const METRICS_OPTION: &str = "quorumwatch-metrics";
 /// A long command, such as a list of every forward, holds the node's main loop for some seconds.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
+const ASK_EVERY: Duration = Duration::from_secs(1);
 const MAJORITY_WITHIN: Duration = Duration::from_secs(5);
 /// Long enough for two scrapes and the alert's own wait.
 const DECLINE_SHOWN_FOR: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub struct Health {
+    /// Set at the takeover, from which on the replicas take this process for the node.
+    writer: SetOnce<Writer>,
     /// When the question was put that `lightningd` has yet to answer.
     asked_at: Mutex<Option<Instant>>,
     lacks_majority: AtomicBool,
@@ -39,6 +49,10 @@ pub struct Health {
 }
 
 impl Health {
+    pub fn note_takeover(&self, writer: &Writer) {
+        _ = self.writer.set(writer.clone());
+    }
+
     pub fn note_declined_forward(&self) {
         self.declined_forwards.inc();
         *self.declined_at.lock() = Some(Instant::now());
@@ -52,37 +66,67 @@ impl Health {
     fn silence(&self) -> Duration {
         self.asked_at.lock().map_or(Duration::ZERO, |at| at.elapsed())
     }
-
-    fn troubles(&self) -> impl Iterator<Item = Trouble> + use<> {
-        let is_declining = self.declined_at.lock().is_some_and(|at| at.elapsed() < DECLINE_SHOWN_FOR);
-        let all = [(self.silence() >= HUNG_AFTER, Trouble::Hung), (is_declining, Trouble::Declining)];
-        all.into_iter().filter_map(|(holds, trouble)| holds.then_some(trouble))
-    }
 }
 
 impl Node {
-    pub async fn watch_health(&'static self) {
-        tokio::join!(self.watch_lightningd(), self.watch_majority(), self.report_troubles());
+    pub async fn watch(&'static self, hsmd: Child) {
+        let cause = tokio::select! {
+            cause = await_end(hsmd) => cause,
+            cause = self.await_successor() => cause,
+            cause = self.watch_lightningd() => cause,
+            _ = async { tokio::join!(self.watch_majority(), self.report_troubles()) } => return,
+        };
+        log::stop(cause).await
     }
 
-    async fn watch_lightningd(&self) {
-        loop {
-            sleep(Trouble::REPEAT_EVERY).await;
-            *self.health.asked_at.lock() = Some(Instant::now());
-            let mut answer = std::pin::pin!(self.rpc().await.height());
-            if timeout(HUNG_AFTER, &mut answer).await.is_err() {
-                let warning = format!("the node is hung: it has not answered for {} s", HUNG_AFTER.as_secs());
-                // The node writes its own log, so there this shows only afterwards.
-                eprintln!("quorumwatch-cln: {warning}");
-                tracing::warn!("{warning}");
-                _ = answer.await;
-                tracing::warn!("the node answers again, after {} s", self.health.silence().as_secs());
-            }
-            *self.health.asked_at.lock() = None;
+    async fn await_successor(&self) -> anyhow::Error {
+        self.health.writer.wait().await.finished().await;
+        anyhow!("another node has taken the cluster over, so this one stops")
+    }
+
+    /// Returns if the host is to give way, since the other hosts wait for as long as this signer is heard.
+    async fn watch_lightningd(&self) -> anyhow::Error {
+        // No host gives way here, since the node may be migrating its database.
+        let first_answer = async {
+            self.health.writer.wait().await;
+            self.await_answer(self.rpc()).await
+        };
+        let rpc = tokio::select! { biased; rpc = first_answer => rpc, rpc = self.rpc() => rpc };
+        let patience = self.standby.as_ref().map_or(Duration::MAX, |standby| standby.hung_after);
+        while timeout(patience, self.await_answer(rpc.height())).await.is_ok() {
+            sleep(ASK_EVERY).await;
         }
+        anyhow!("the node has not answered for {patience:?}, so this host gives way")
+    }
+
+    async fn await_answer<T>(&self, answer: impl Future<Output = T>) -> T {
+        *self.health.asked_at.lock() = Some(Instant::now());
+        let warn = async {
+            sleep(HUNG_AFTER).await;
+            let warning = format!("the node is hung: it has not answered for {} s", HUNG_AFTER.as_secs());
+            // The node writes its own log, so there this shows only afterwards.
+            say(&warning);
+            tracing::warn!("{warning}");
+            pending().await
+        };
+        let answer = tokio::select! { answer = answer => answer, never = warn => never };
+        let silence = self.health.asked_at.lock().take().map_or(Duration::ZERO, |at| at.elapsed());
+        if silence >= HUNG_AFTER {
+            tracing::warn!("the node answers again, after {} s", silence.as_secs());
+        }
+        answer
+    }
+
+    fn troubles(&self) -> impl Iterator<Item = Trouble> + use<> {
+        // From the takeover on, or each host that hangs in its turn would clear the alert of the last.
+        let is_hung = !self.lightningd.initialized() || self.health.silence() >= HUNG_AFTER;
+        let is_declining = self.health.declined_at.lock().is_some_and(|at| at.elapsed() < DECLINE_SHOWN_FOR);
+        let all = [(is_hung, Trouble::Hung), (is_declining, Trouble::Declining)];
+        all.into_iter().filter_map(|(holds, trouble)| holds.then_some(trouble))
     }
 
     async fn watch_majority(&self) {
+        self.started.wait().await;
         loop {
             let answer = async { self.writer.wait().await.list(ChannelId(u64::MAX), 1).await };
             let lacks = !matches!(timeout(MAJORITY_WITHIN, answer).await, Ok(Ok(_)));
@@ -98,10 +142,10 @@ impl Node {
     }
 
     async fn report_troubles(&self) {
-        let writer = self.writer.wait().await;
+        let writer = self.health.writer.wait().await;
         loop {
             sleep(Trouble::REPEAT_EVERY).await;
-            for trouble in self.health.troubles() {
+            for trouble in self.troubles() {
                 _ = writer.report(trouble).await;
             }
         }
@@ -151,4 +195,12 @@ impl Node {
         encode(&mut text, &registry).expect("writing to a string cannot fail");
         text
     }
+}
+
+/// `lightningd` sees the stock signer's socket close, and then waits for this process.
+async fn await_end(mut hsmd: Child) -> anyhow::Error {
+    let status = tokio::task::spawn_blocking(move || hsmd.wait()).await.expect("a panic ends the process");
+    // Its last reply may be on its way, and a node that is stopping ends this process meanwhile.
+    sleep(log::LAST_WORDS).await;
+    anyhow!("the stock hsmd has ended ({})", status.map_or_else(|it| it.to_string(), |it| it.to_string()))
 }

@@ -167,9 +167,7 @@ async fn start(node: &'static Node, rpc: Rpc, options: &Value) -> Result<()> {
     if let Some(address) = options[health::METRICS_OPTION].as_str() {
         node.serve_metrics(address)?;
     }
-    node.start(rpc).await?;
-    tokio::spawn(node.watch_health());
-    Ok(())
+    node.start(rpc).await
 }
 
 /// A command's parameters come by name or by place.

@@ -8,7 +8,7 @@ use tracing::{Level, Metadata};
 use tracing_subscriber::fmt::MakeWriter;
 
 /// For `lightningd` to read the last line.
-const LAST_WORDS: Duration = Duration::from_millis(300);
+pub const LAST_WORDS: Duration = Duration::from_millis(300);
 
 /// The queue of all that the plugin has to tell `lightningd`.
 pub type Outbox = (UnboundedSender<Value>, UnboundedReceiver<Value>);
@@ -32,7 +32,7 @@ pub fn start() -> Outbox {
 
 /// Ends the signer, and with it the node.
 pub async fn stop(cause: anyhow::Error) -> ! {
-    eprintln!("quorumwatch-cln: {cause:#}");
+    crate::say(format_args!("{cause:#}"));
     tracing::error!("{cause:#}");
     tokio::time::sleep(LAST_WORDS).await;
     std::process::exit(1)

@@ -67,7 +67,7 @@ pub fn run() -> Result<()> {
     let (stock, stocks_end) = UnixStream::pair()?;
     rustix::io::dup2(stocks_end, &mut requests)?;
     // It ends with its socket. It alone keeps the standard input, whose end tells `lightningd` that hsmd is gone.
-    secret::spawn_with_it(Daemon::Hsmd.command()?).context("cannot run the stock hsmd")?;
+    let hsmd = secret::spawn_with_it(Daemon::Hsmd.command()?).context("cannot run the stock hsmd")?;
     drop(requests);
     rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
 
@@ -84,7 +84,9 @@ pub fn run() -> Result<()> {
             tokio::net::UnixListener::bind(&path).with_context(|| format!("cannot listen on {path:?}"))?;
         let node = node::Node::load(notes, Socket::new(stock)?)?;
         tokio::spawn(hooks::serve(node, listener, log::start()));
-        lightningd::serve(node, Socket::new(lightningd)?).await;
+        let lightningd = Socket::new(lightningd)?;
+        tokio::spawn(node.watch(hsmd));
+        lightningd::serve(node, lightningd).await;
         // As after a crash, which loses nothing.
         std::process::exit(0)
     })

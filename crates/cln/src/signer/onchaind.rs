@@ -1,19 +1,36 @@
 //! Relays between `lightningd` and one `onchaind`, so that the node and the cluster agree on each HTLC's end.
 
-use std::{collections::HashSet, future::pending, sync::Arc};
+use std::{
+    collections::HashSet,
+    future::pending,
+    sync::{Arc, OnceLock},
+};
 
+use bitcoin::Txid;
 use channel::Preimage;
-use tokio::{sync::watch, task::JoinSet};
+use tokio::{
+    sync::{SetOnce, watch},
+    task::JoinSet,
+};
 
 use super::{channel::Channel, daemons::Tapped, node::Node, payments::LOOK_AGAIN_AFTER, search::Found};
 use crate::{
     protocol::daemon::{self, Finding, Order, Stub},
-    rules::refunds::Debt,
+    rules::{guarded::Stage, refunds::Debt},
     socket::{Frame, Sender},
 };
 
 /// How long after its expiry an HTLC that the node cannot time out is taken for failed.
 const GRACE_BLOCKS: u32 = 6;
+
+/// What the chain shows of a guarded channel's close.
+#[derive(Default)]
+struct Close {
+    txid: SetOnce<Txid>,
+    /// Begun only if no cluster can tell.
+    search: OnceLock<watch::Receiver<Found>>,
+    is_buried: SetOnce<()>,
+}
 
 pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: Tapped) {
     let Tapped { mut outer, mut daemon } = master;
@@ -44,19 +61,26 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
     };
     let up = async {
         let (mut held, mut telling, mut search) = (JoinSet::new(), JoinSet::new(), None);
+        let close = Arc::new(Close::default());
         while let Some(frame) = daemon.frame().await {
             match (Finding::parse(frame.bytes()), &guarded) {
                 (Some(Finding::Missing(stub)), Some(channel)) => {
-                    held.spawn(tell_outcome(node, channel.clone(), stub, frame, lightningd.clone()));
+                    held.spawn(tell_outcome(
+                        node,
+                        channel.clone(),
+                        close.clone(),
+                        stub,
+                        frame,
+                        lightningd.clone(),
+                    ));
                     continue;
                 }
-                (Some(Finding::Spend(_)), Some(channel)) if telling.is_empty() => {
+                (Some(Finding::Spend(txid)), Some(channel)) if telling.is_empty() => {
+                    _ = close.txid.set(txid);
                     telling.spawn(tell_paid(node, channel.clone(), lightningd.clone()));
                 }
-                (Some(Finding::Spend(close)), None) if search.is_none() => {
-                    let (finds, found) = watch::channel(Found::default());
-                    tokio::spawn(node.search(close, finds));
-                    search = Some(found);
+                (Some(Finding::Spend(txid)), None) if search.is_none() => {
+                    search = Some(node.begin_search(txid));
                 }
                 (Some(Finding::Missing(stub)), None) if let Some(found) = &search => {
                     held.spawn(tell_found(node, found.clone(), stub, frame, lightningd.clone()));
@@ -73,6 +97,7 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
                     }
                 }
                 (Some(Finding::AllResolved), _) => {
+                    _ = close.is_buried.set(());
                     if let Some(found) = &mut search {
                         node.await_end_of_search(found).await;
                     }
@@ -103,19 +128,42 @@ fn predates_a_recovery(node: &Node, guarded: Option<&Channel>, preimage: Preimag
 async fn tell_outcome(
     node: &'static Node,
     channel: Arc<Channel>,
+    close: Arc<Close>,
     stub: Stub,
     failure: Frame,
     lightningd: Sender,
 ) {
-    node.level.wait().await;
-    if let Some(htlc) = channel.with(|rules| rules.offered_at_close().copied().find(|htlc| stub.is_of(htlc)))
-    {
-        while channel.with(|rules| rules.outcomes.debt(&htlc)) == Some(Debt::Pending) {
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    let paid = loop {
+        // A cluster that lacks the channel knows nothing of its HTLCs either.
+        let is_lacking = channel.with(|rules| rules.stage() == Stage::Lost && !rules.is_in_cluster());
+        let outcome = match node.level.initialized() && !is_lacking {
+            true => outcome_by_cluster(node, &channel, &stub),
+            false => outcome_by_chain(node, &close, &stub),
+        };
+        match outcome {
+            Some(paid) => break paid,
+            None => tokio::time::sleep(LOOK_AGAIN_AFTER).await,
         }
-    }
-    let paid = node.paid().into_values().find(|one| stub.has_hash(one.hash()));
+    };
     tell(node, paid, failure, lightningd).await
+}
+
+/// `None` until the HTLC has ended, and then its preimage if it is paid.
+fn outcome_by_cluster(node: &Node, channel: &Channel, stub: &Stub) -> Option<Option<Preimage>> {
+    let is_pending = channel.with(|rules| {
+        let htlc = rules.offered_at_close().find(|htlc| stub.is_of(htlc));
+        htlc.is_some_and(|htlc| rules.outcomes.debt(htlc) == Some(Debt::Pending))
+    });
+    (!is_pending).then(|| node.paid().into_values().find(|one| stub.has_hash(one.hash())))
+}
+
+/// Likewise. The cluster may only be away, so nothing fails before the node would forget the channel.
+fn outcome_by_chain(node: &'static Node, close: &Close, stub: &Stub) -> Option<Option<Preimage>> {
+    let txid = *close.txid.get()?;
+    let found = close.search.get_or_init(|| node.begin_search(txid)).borrow();
+    let paid = found.preimages.iter().copied().find(|one| stub.has_hash(one.hash()));
+    let has_failed = close.is_buried.initialized() && found.height >= stub.cltv_expiry + GRACE_BLOCKS;
+    (paid.is_some() || has_failed).then_some(paid)
 }
 
 /// The same for an unguarded channel.

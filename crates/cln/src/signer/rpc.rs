@@ -1,6 +1,6 @@
 //! Calls to `lightningd`. None may be awaited while its main loop waits for the signer.
 
-use std::{collections::HashMap, path::PathBuf};
+use std::{collections::HashMap, io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Block, consensus::encode::deserialize_hex};
@@ -11,12 +11,14 @@ use tokio::{io::BufReader, net::UnixStream};
 use super::json;
 use crate::protocol::{backup::Backed, listing::Listed, peer::BoltId};
 
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
 pub struct Rpc(pub PathBuf);
 
 impl Rpc {
     pub async fn call(&self, method: &str, params: Value) -> Result<Value> {
         let call = async {
-            let mut socket = BufReader::new(UnixStream::connect(&self.0).await?);
+            let mut socket = BufReader::new(self.connect().await?);
             let request =
                 json!({ "jsonrpc": "2.0", "id": "quorumwatch", "method": method, "params": params });
             json::write(&mut socket, &request).await?;
@@ -26,6 +28,18 @@ impl Rpc {
             Ok(reply["result"].take())
         };
         call.await.with_context(|| format!("the node's command {method} failed"))
+    }
+
+    /// A busy or hung node's queue fills up, which is no answer.
+    async fn connect(&self) -> io::Result<UnixStream> {
+        loop {
+            match UnixStream::connect(&self.0).await {
+                Err(full) if full.kind() == io::ErrorKind::WouldBlock => {
+                    tokio::time::sleep(CONNECT_AGAIN_AFTER).await
+                }
+                connected => return connected,
+            }
+        }
     }
 
     pub async fn height(&self) -> Result<u32> {
@@ -58,5 +72,29 @@ impl Rpc {
     pub async fn backup(&self) -> Result<HashMap<BoltId, Backed>> {
         let read = |row: &Value| Backed::parse(&hex::decode(row.as_str()?).ok()?).map(|one| (one.id, one));
         Ok(self.list("staticbackup", json!({}), "scb").await?.iter().filter_map(read).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::try_join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_waits_for_room_in_the_nodes_queue() -> Result<()> {
+        let (folder, socket) = (tempfile::tempdir()?, tokio::net::UnixSocket::new_stream()?);
+        let rpc = Rpc(folder.path().join("rpc"));
+        socket.bind(&rpc.0)?;
+        let listener = socket.listen(1)?;
+        tokio::spawn(async move {
+            while let Ok((caller, _)) = listener.accept().await {
+                let mut caller = BufReader::new(caller);
+                _ = json::read(&mut caller).await;
+                _ = json::write(&mut caller, &json!({ "result": { "blockheight": 7 } })).await;
+            }
+        });
+        assert_eq!(try_join_all((0..10).map(|_| rpc.height())).await?, [7; 10]);
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Finds the preimages in an unguarded channel's close, where an old database makes `onchaind` pass over them.
+//! Finds the preimages in a close that no cluster watches, where an old database makes `onchaind` pass over them.
 
 use std::{collections::HashSet, time::Duration};
 
@@ -22,7 +22,14 @@ pub struct Found {
 }
 
 impl Node {
-    pub async fn search(&'static self, close: Txid, found: watch::Sender<Found>) {
+    /// It lasts for as long as anyone holds what this returns.
+    pub fn begin_search(&'static self, close: Txid) -> watch::Receiver<Found> {
+        let (finds, found) = watch::channel(Found::default());
+        tokio::spawn(self.search(close, finds));
+        found
+    }
+
+    async fn search(&'static self, close: Txid, found: watch::Sender<Found>) {
         let mut searched = HashSet::new();
         while !found.is_closed() {
             if let Err(error) = self.search_new_blocks(close, &mut searched, &found).await {

@@ -8,22 +8,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use client::Operator;
 use quorum::{Epoch, MAJORITY};
-use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::{log, node::Node, takeover};
-use crate::{folder, secret};
+use super::{node::Node, takeover};
+use crate::{folder, say, secret};
 
 /// On top of the 3 s for which a replica remembers a writer. It lets a writer find replicas that have restarted.
 const SILENCE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-const ASK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Standby {
-    hung_after: Duration,
+    pub(super) hung_after: Duration,
 }
 
 impl Standby {
@@ -79,7 +77,7 @@ impl Node {
             "hsm_secret is of a node with another bundle: run `quorumwatch-cln setup` with that one"
         );
         // The node's log is out of reach until its plugins start.
-        eprintln!("quorumwatch-cln: standing by until a majority of the cluster hears no other host");
+        say("standing by until a majority of the cluster hears no other host");
         loop {
             takeover::tenure().allow_takeover(await_silence(operator).await)?;
             let (mark, connecting) = self.bid().await?;
@@ -87,9 +85,9 @@ impl Node {
             // Two bids at once can both succeed, and then the later fences the earlier.
             sleep(LOOK_EVERY).await;
             if client::insist(|| writer.confirm()).await.is_ok() {
-                eprintln!("quorumwatch-cln: this host has taken over");
+                say("this host has taken over");
                 _ = self.connecting.set(connecting);
-                return takeover::serve_as(mark, &writer);
+                return self.serve_as(mark, &writer);
             }
         }
     }
@@ -102,15 +100,6 @@ impl Node {
              lost, run `quorumwatch-cln setup` with --no-standby"
         );
         Ok(())
-    }
-
-    /// The other hosts wait for as long as this signer is heard.
-    pub(super) async fn stop_if_hung(&self) {
-        let Some(Standby { hung_after }) = self.standby else { return };
-        while timeout(hung_after, self.rpc().await.call("getinfo", json!({}))).await.is_ok() {
-            sleep(ASK_EVERY).await;
-        }
-        log::stop(anyhow!("the node has not answered for {hung_after:?}, so this host gives way")).await
     }
 }
 

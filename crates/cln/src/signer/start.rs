@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use channel::{Direction, Point};
-use client::{Error, Operator, Refusal, Writer};
+use client::{ConnectError, Error, Operator, Refusal, Writer};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
@@ -71,7 +71,6 @@ impl Node {
         let listing: Listing =
             rpc.channels(json!({})).await?.into_iter().map(|one| (one.id(), one)).collect();
         _ = self.lightningd.set(Lightningd { rpc, id: Point(id), settings });
-        tokio::spawn(self.stop_if_hung());
         let loaded = self.load_journal(&listing).await?;
         if !loaded.is_stored && listing.is_empty() {
             self.admit_empty_database()?;
@@ -107,9 +106,16 @@ impl Node {
             Some(need) => Err(anyhow!("{need} needs a majority of the cluster")),
             None => self.compare_with_journal(&listing).map_err(old_state),
         };
+        let needs_cluster = need.is_some();
         tokio::spawn(async move {
-            if let Err(cause) = self.get_level(listing, loaded, is_tied).await {
-                log::stop(cause).await
+            match self.get_level(listing, loaded, is_tied).await {
+                Ok(()) => {}
+                // As beside a cluster that is away. Only a node that runs can see its guarded channels close.
+                Err(cause) if is_removal(&cause) && !needs_cluster => tracing::error!(
+                    "{cause:#}. Once the guarded channels' closes have confirmed, run `quorumwatch-cln setup` with \
+                     a new bundle"
+                ),
+                Err(cause) => log::stop(cause).await,
             }
         });
         let level = timeout(if need.is_some() { UTMOST_PATIENCE } else { PATIENCE }, self.level.wait());
@@ -256,18 +262,32 @@ impl Node {
         Ok(writer)
     }
 
-    /// Under another node's or cluster's bundle every channel would seem unknown, and so to owe nothing.
+    /// Under another node's or cluster's bundle every channel would seem unknown, and so to owe nothing. A spent one
+    /// binds no bundle, unless its cluster may yet have to claim an HTLC. It is lost, and the chain ends what it offered.
     async fn check_bundle(&'static self, listing: &Listing) -> Result<()> {
-        if let Some(channel) = listing.keys().find_map(|id| self.guarded(*id))
-            && let Ok(keys) = self.insist(|writer| writer.keys(channel.id)).await
-        {
-            ensure!(
-                keys.basepoints == channel.params.holder.keys,
-                "channel {} was opened with another bundle: run `quorumwatch-cln setup` with that one",
-                channel.bolt_id
-            );
-        }
-        Ok(())
+        let height = self.rpc().await.height().await?;
+        let binds = |listed: &Listed| {
+            listed.phase() < Phase::Spent
+                || listed.htlcs(Direction::Received).any(|(_, htlc)| htlc.cltv_expiry > height)
+        };
+        let check = |(channel, binds): (Arc<Channel>, bool)| async move {
+            let keys = self.insist(|writer| writer.keys(channel.id)).await;
+            if keys.is_ok_and(|keys| keys.basepoints != channel.params.holder.keys) {
+                ensure!(
+                    !binds,
+                    "channel {} was opened with another bundle: run `quorumwatch-cln setup` with that one",
+                    channel.bolt_id
+                );
+                channel.reach(Stage::Lost);
+            }
+            Ok(())
+        };
+        let guarded = listing.values().filter_map(|listed| Some((self.guarded(listed.id())?, binds(listed))));
+        // The open ones are all of one bundle.
+        let (open, closing): (Vec<_>, Vec<_>) =
+            guarded.partition(|(channel, _)| listing[&channel.bolt_id].phase() == Phase::Open);
+        let checks = Vec::from_iter(open.into_iter().take(1).chain(closing).map(check));
+        stream::iter(checks).buffer_unordered(AT_ONCE).try_collect().await
     }
 
     async fn note_if_stalled(&'static self) -> Infallible {
@@ -419,6 +439,13 @@ pub fn warn_of_payments(listed: &Listed) {
             htlc.payment_hash
         );
     }
+}
+
+fn is_removal(cause: &anyhow::Error) -> bool {
+    matches!(
+        cause.downcast_ref(),
+        Some(ConnectError::Cluster { cause: Error::Refused(Refusal::NodeRemoved), .. })
+    )
 }
 
 fn old_state(cause: anyhow::Error) -> anyhow::Error {

@@ -8,7 +8,7 @@ use client::{ConnectError, Connecting, Error, Operator, Succession, Tenure, Writ
 use quorum::MAJORITY;
 use tokio::time::{sleep, timeout};
 
-use super::{log, node::Node};
+use super::node::Node;
 use crate::folder;
 
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -43,7 +43,7 @@ impl Node {
         let (mark, connecting) = self.bid().await?;
         _ = self.connecting.set(connecting.clone());
         let writer = connected(&connecting).await?.ok_or_else(|| anyhow!(FENCED))?;
-        serve_as(mark, &writer)?;
+        self.serve_as(mark, &writer)?;
         Ok(writer)
     }
 
@@ -54,6 +54,12 @@ impl Node {
             self.edit_notes(|notes| notes.agreed.clear()).await;
         }
         Ok((succession.mark, tenure().connect(&self.config, succession)?))
+    }
+
+    pub fn serve_as(&self, mark: u32, writer: &Writer) -> Result<()> {
+        tenure().note_serving(mark)?;
+        self.health.note_takeover(writer);
+        Ok(())
     }
 }
 
@@ -83,14 +89,4 @@ pub async fn connected(connecting: &Connecting) -> Result<Option<Writer>> {
             connected => return Ok(Some(connected?)),
         }
     }
-}
-
-pub fn serve_as(mark: u32, writer: &Writer) -> Result<()> {
-    tenure().note_serving(mark)?;
-    let writer = writer.clone();
-    tokio::spawn(async move {
-        writer.finished().await;
-        log::stop(anyhow!("another node has taken the cluster over, so this one stops")).await
-    });
-    Ok(())
 }

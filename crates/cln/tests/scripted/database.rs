@@ -57,7 +57,7 @@ pub struct Row {
     /// `emergencyrecover` has made it.
     pub is_stub: bool,
     pub is_reestablished: bool,
-    /// The cause of its forced close.
+    /// The cause of its forced close, which is "onchain" once that has confirmed.
     pub closed_by: Option<&'static str>,
     pub close_message: String,
 }
@@ -138,7 +138,11 @@ impl Row {
             })
         };
         let cause = self.closed_by.unwrap_or("user");
-        let state = if self.closed_by.is_some() { "AWAITING_UNILATERAL" } else { "CHANNELD_NORMAL" };
+        let state = match self.closed_by {
+            None => "CHANNELD_NORMAL",
+            Some("onchain") => "ONCHAIN",
+            Some(_) => "AWAITING_UNILATERAL",
+        };
         json!({
             "channel_id": self.id().to_string(),
             "peer_id": hex::encode(PEER),

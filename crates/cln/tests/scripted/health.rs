@@ -33,12 +33,12 @@ impl Metrics {
 }
 
 impl Node {
-    fn shows(&self, trouble: Trouble) -> bool {
+    pub fn shows(&self, trouble: Trouble) -> bool {
         let reports = self.cluster.observer().nodes_of(0).wait().unwrap_or_default();
         reports.iter().any(|report| report.node == self.operator.node() && report.troubles.contains(&trouble))
     }
 
-    fn await_warning(&mut self, words: &str) -> Result<()> {
+    pub fn await_warning(&mut self, words: &str) -> Result<()> {
         until(words, || {
             _ = self.hook("block_added", json!({}));
             self.log.iter().any(|line| line["level"] == "warn" && line["message"].to_string().contains(words))
@@ -57,6 +57,14 @@ pub fn a_hung_node_is_reported(node: &mut Node) -> Result<()> {
     node.await_warning("the node is hung")?;
     ensure!(node.said().contains("the node is hung"));
     until("the recovery", || metrics.read("node_silent_seconds").is_some_and(|seconds| seconds < 15.0))
+}
+
+pub fn the_signer_ends_with_the_stock_one(node: &mut Node) -> Result<()> {
+    node.start()?;
+    node.kill_stock_hsmd()?;
+    until("the signer to stop", || node.has_stopped())?;
+    ensure!(node.said().contains("the stock hsmd has ended"), "{}", node.said());
+    Ok(())
 }
 
 pub fn a_lost_majority_is_reported(node: &mut Node) -> Result<()> {

@@ -46,6 +46,16 @@ pub fn only_the_operators_close_is_an_order(node: &mut Node) -> Result<()> {
     Ok(())
 }
 
+pub fn an_order_outlasts_a_command_that_fails(node: &mut Node) -> Result<()> {
+    let [dbid] = node.start_with()?;
+    node.database.lock().fails = "listpeerchannels";
+    node.force_close(dbid, "user")?;
+    node.await_warning("cannot tell whether the close")?;
+    node.database.lock().fails = "";
+    ensure!(!node.await_freeze(dbid)?.seal.clone().context("no seal")?.intent.is_unasked());
+    Ok(())
+}
+
 pub fn a_splice_never_reaches_channeld(node: &mut Node) -> Result<()> {
     let (old, [guarded]) = (node.add_unguarded()?, node.start_with()?);
     node.connect(old)?;

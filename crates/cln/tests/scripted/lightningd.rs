@@ -19,6 +19,7 @@ use lab::Cluster;
 use ldk_rig::scene::resent;
 use parking_lot::Mutex;
 use quorumwatch_cln::protocol::message;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use trace::Op;
 
@@ -43,6 +44,8 @@ pub struct Node {
     pub mined: Vec<Transaction>,
     /// The plugin's lines, as far as a hook has been answered after them.
     pub log: Vec<Value>,
+    /// Every write to the signer's standard error fails.
+    pub has_lost_its_terminal: bool,
     /// What `setup` has printed.
     config: String,
     run: Option<Run>,
@@ -102,6 +105,7 @@ impl Node {
             daemons: HashMap::new(),
             mined: Vec::new(),
             log: Vec::new(),
+            has_lost_its_terminal: false,
             config: String::new(),
             run: None,
         };
@@ -133,7 +137,8 @@ impl Node {
         let _rpc = Rpc::listen(self.home.join("rpc"), &self.database, &self.config)?;
         let mut command = Command::new("sh");
         command.args(["-c", "exec quorumwatch/lightning_hsmd 3<&0 </dev/null"]).current_dir(&self.home);
-        let signer = command.stdin(signers_end).stderr(File::create(self.home.join("said"))?).spawn()?;
+        let said = if self.has_lost_its_terminal { "/dev/full".into() } else { self.home.join("said") };
+        let signer = command.stdin(signers_end).stderr(File::create(said)?).spawn()?;
         requests.send(message(11, &[]));
         self.run = Some(Run { signer, requests, plugin: None, _rpc });
         Ok(())
@@ -165,6 +170,12 @@ impl Node {
     pub fn kill(&mut self) {
         self.run = None;
         self.daemons.clear();
+    }
+
+    pub fn kill_stock_hsmd(&self) -> Result<()> {
+        let signer = self.run.as_ref().context("the node is not running")?.signer.id();
+        let child = fs::read_to_string(format!("/proc/{signer}/task/{signer}/children"))?.trim().parse()?;
+        Ok(kill_process(Pid::from_raw(child).context("it has no child")?, Signal::KILL)?)
     }
 
     pub fn has_stopped(&mut self) -> bool {

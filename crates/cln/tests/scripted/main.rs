@@ -18,6 +18,7 @@ mod restores;
 mod revoked;
 mod rpc;
 mod secret;
+mod spent;
 mod standby;
 mod starts;
 mod stranded;
@@ -113,6 +114,7 @@ fn main() -> Result<()> {
         life::a_close_is_at_the_commitment_that_the_node_has_stored,
         life::a_commitment_over_the_limits_is_refused_before_it_is_stored,
         life::only_the_operators_close_is_an_order,
+        life::an_order_outlasts_a_command_that_fails,
         life::a_splice_never_reaches_channeld,
         life::a_peer_cannot_open_a_second_channel_with_the_same_id,
         life::an_opening_that_a_crash_has_ended_leaves_its_row_free,
@@ -159,11 +161,17 @@ fn main() -> Result<()> {
         standby::a_replaced_host_with_no_mark_refuses_before_it_opens_the_database,
         standby::a_marked_host_starts_only_with_a_majority,
         standby::a_hung_node_gives_way,
+        standby::a_host_is_reported_hung_from_its_takeover_until_its_node_answers,
+        standby::a_host_that_can_say_nothing_takes_over_all_the_same,
         standby::a_host_doubts_a_database_that_another_has_recovered,
         standby::a_standby_on_an_old_database_resumes_nothing,
         standby::a_standby_with_a_database_of_its_own_meets_no_peer,
         standby::a_standby_needs_the_nodes_own_secret_and_bundle,
         standby::a_standby_takes_no_copy_of_the_secret_from_before_the_seal,
+        spent::a_removed_node_starts_without_its_cluster,
+        spent::with_no_cluster_the_chain_ends_each_htlc,
+        spent::so_it_does_under_a_new_cluster_which_refunds_nothing,
+        spent::a_channel_binds_its_bundle_while_an_htlc_can_be_claimed,
         starts::a_later_line_for_a_daemon_is_refused,
         starts::a_first_start_fences_no_other_program,
         starts::a_new_journal_hides_no_wrong_bundle,
@@ -190,6 +198,7 @@ fn main() -> Result<()> {
         releases::an_operators_profile_admits_other_bytes_and_no_other_order,
         releases::the_older_line_is_read_and_answered_in_its_own_layout,
         health::a_hung_node_is_reported,
+        health::the_signer_ends_with_the_stock_one,
         health::a_lost_majority_is_reported,
         health::a_declined_forward_is_reported,
         health::the_cluster_has_a_channels_peer_and_short_id_through_updates_and_a_reorg,

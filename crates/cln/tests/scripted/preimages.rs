@@ -18,7 +18,7 @@ use crate::{
 const CLOSE: [u8; 32] = [5; 32];
 
 /// What `onchaind` says first of any close.
-fn spend() -> Vec<u8> {
+pub fn spend() -> Vec<u8> {
     message(5036, &[&CLOSE, &[0; 8]])
 }
 
@@ -40,7 +40,7 @@ fn lose_a_forward(node: &mut Node) -> Result<(u64, u64)> {
 }
 
 /// The payee closes and claims. The search lasts while the `onchaind` that this returns does.
-fn claim_on_chain(node: &mut Node, down: u64) -> Result<Tapped> {
+pub fn claim_on_chain(node: &mut Node, down: u64) -> Result<Tapped> {
     let previous_output = OutPoint::new(Txid::from_byte_array(CLOSE), 2);
     let claim = TxIn { previous_output, witness: Witness::from_slice(&[PREIMAGE.0]), ..TxIn::default() };
     let claim = Transaction { input: vec![claim], ..node.row(down).tx };

@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use channel::Preimage;
+use quorum::Trouble;
 
 use crate::{
     lightningd::{Node, SECRET},
@@ -114,6 +115,21 @@ pub fn a_hung_node_gives_way(node: &mut Node) -> Result<()> {
     until("the signer to stop", || node.has_stopped())?;
     ensure!(node.said().contains("gives way"), "{}", node.said());
     Ok(())
+}
+
+pub fn a_host_is_reported_hung_from_its_takeover_until_its_node_answers(node: &mut Node) -> Result<()> {
+    mark(node, STANDBY)?;
+    node.launch()?;
+    node.await_turn(PATIENCE)?;
+    until("the report", || node.shows(Trouble::Hung))?;
+    node.start_plugin()?;
+    until("its end", || !node.shows(Trouble::Hung))
+}
+
+pub fn a_host_that_can_say_nothing_takes_over_all_the_same(node: &mut Node) -> Result<()> {
+    mark(node, STANDBY)?;
+    node.has_lost_its_terminal = true;
+    node.start()
 }
 
 pub fn a_standby_on_an_old_database_resumes_nothing(node: &mut Node) -> Result<()> {

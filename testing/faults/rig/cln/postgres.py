@@ -16,6 +16,10 @@ INITDB = shutil.which("initdb") or max(map(str, Path("/usr/lib/postgresql").glob
 needs_postgres = pytest.mark.skipif(not INITDB, reason="PostgreSQL is not installed")
 # It refuses to run as root.
 USER = "nobody" if os.geteuid() == 0 else None
+OPTIONS = (
+    "target_session_attrs=read-write"
+    "&connect_timeout=3&keepalives_idle=5&keepalives_interval=2&tcp_user_timeout=10000"
+)
 SETTINGS = """
 listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
@@ -31,7 +35,7 @@ class Postgres:
             shutil.chown(self.folder, USER)
         self.primary, self.replica = (cluster.free_address().split(":")[1] for _ in range(2))
         hosts = f"127.0.0.1:{self.primary},127.0.0.1:{self.replica}"
-        self.wallet = f"wallet=postgres://node@{hosts}/postgres?target_session_attrs=read-write"
+        self.wallet = f"wallet=postgres://node@{hosts}/postgres?{OPTIONS}"
         cluster.cleanup.callback(self._end)
         self._run("initdb", "-D", self.primary, "-U", "node", "--auth=trust", "--no-sync")
         with open(self.folder / self.primary / "postgresql.conf", "a") as settings:
