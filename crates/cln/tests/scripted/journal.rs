@@ -31,6 +31,8 @@ fn as_in_0_6(node: &mut Node) -> Result<Backup> {
     let file = redb::Database::open(node.notes())?;
     let (change, rows) = (file.begin_write()?, node.database.lock().journal());
     change.delete_table(TableDefinition::<(), &[u8]>::new("notes 1"))?;
+    // The signer fills this once a second, and a start adds its secrets to the rows.
+    change.delete_table(TableDefinition::<[u8; 33], (u64, [u8; 32])>::new("released 1"))?;
     for row in rows {
         match row {
             Row::Header(it) => {
