@@ -98,6 +98,12 @@ fn the_first_sieges_lose_and_burn_nothing_and_meet_every_move() {
     }
 }
 
+/// A batch of claims by preimage was late for one block. It was divided as if pinned, which took twice its reservation.
+#[test]
+fn a_batch_that_no_peer_can_pin_is_not_divided() {
+    assert_eq!(besiege_short_wallet(92_100_630, false).violation, None);
+}
+
 #[test]
 fn the_first_sieges_of_a_short_wallet_spend_its_surplus_and_no_reservation() {
     // Under one in a hundred spends it, and any change to the replicas changes which. So they go on until one has.

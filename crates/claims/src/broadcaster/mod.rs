@@ -5,6 +5,7 @@
 
 mod alarms;
 pub(crate) mod attempts;
+mod change;
 pub(crate) mod coins;
 mod draft;
 mod draws;

@@ -68,6 +68,7 @@ impl Engine {
             || draft.bid.fee(claim, 1) > claim.stake.value() / 5;
         let may_be_pinned = (draft.was_skipped && is_whole || draft.was_skipped_and_dropped)
             && claim.outpoints.len() > 1
+            && !claim.is_unpinnable(self.tracker.height())
             && draft.bid.ceiling.allows_division()
             && (claim.is_penalty || claim.is_for_htlcs() && (market.last_block.is_some() || is_last_call));
         let was_passed_over = may_be_pinned && case.spends.record_passed_over(claim.outpoints[0]);

@@ -25,7 +25,7 @@ pub(crate) struct Allowance {
 /// What our less urgent claims offer miners.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Competition {
-    /// The highest opening rate among them.
+    /// The highest opening rate among those that are no penalties.
     pub highest: FeeRate,
     /// The rate at which they fill the blocks that this claim has left, or zero if they leave it room.
     pub backlog: FeeRate,

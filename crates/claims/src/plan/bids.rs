@@ -27,7 +27,10 @@ const UNSEEN: Weight = Weight::from_wu(1_000_000);
 /// The order in which our claims get block space. Each kind is in order of its last block in time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
-    Penalty,
+    /// An HTLC would be lost within the blocks that penalties may fill.
+    Expiring(u32),
+    /// The late ones count as due in the next block, or each would outbid those that are less late.
+    Penalty(u32),
     /// An HTLC has no safe block to spare. The others lose only time, however overdue they are.
     AtRisk(u32),
     Due(u32),
@@ -35,9 +38,13 @@ pub(crate) enum Rank {
 
 impl Rank {
     pub fn of(claim: &Claim, last_in_time: u32, height: u32) -> Self {
+        let mut at_risk = claim.stake.contested.iter().filter(|htlc| htlc.due <= height + 1).peekable();
+        let first = height + 1 + u32::from(claim.is_commitment());
         if claim.is_penalty {
-            Self::Penalty
-        } else if claim.stake.contested.iter().any(|htlc| htlc.due <= height + 1) {
+            Self::Penalty(last_in_time.max(height + 1))
+        } else if at_risk.clone().any(|htlc| (first..first + PENALTY).contains(&htlc.last_block)) {
+            Self::Expiring(last_in_time)
+        } else if at_risk.peek().is_some() {
             Self::AtRisk(last_in_time)
         } else {
             Self::Due(last_in_time)
@@ -46,7 +53,7 @@ impl Rank {
 
     fn blocks(self, height: u32) -> u32 {
         match self {
-            Self::Penalty | Self::AtRisk(_) => 1,
+            Self::Expiring(_) | Self::Penalty(_) | Self::AtRisk(_) => 1,
             Self::Due(last) => last.saturating_sub(height).max(1),
         }
     }
@@ -78,6 +85,8 @@ pub(crate) struct Bidder<'a> {
     pub was_skipped_before: bool,
     /// It is a split that another claim is waiting for.
     pub awaited: Option<Awaited>,
+    /// The premium that its part of the fee wallet could pay on all claims at once, in thousandths.
+    pub headroom: u64,
 }
 
 impl Bidder<'_> {
@@ -94,11 +103,10 @@ impl Bidder<'_> {
     }
 }
 
-/// One for each of `ranked`, which is in order of [`Rank`]. `headroom` is the premium that the fee wallet could pay on
-/// all of them at once, in thousandths.
-pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u64) -> Vec<Bid> {
+/// One for each of `ranked`, which is in order of [`Rank`].
+pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32) -> Vec<Bid> {
     let rooms = Vec::from_iter(ranked.iter().map(|bidder| bidder.room_taken(market, height)));
-    let urgencies = urgencies(ranked, &rooms, market, height, headroom);
+    let urgencies = urgencies(ranked, &rooms, market, height);
     let bid = |place: usize, allowance, competition| {
         Bid::new(ranked[place].claim, market, urgencies[place], allowance, competition)
     };
@@ -134,10 +142,11 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
     bids.reverse();
     competitions.reverse();
 
-    // A mass of penalties loses a block at worst, so it must not cost a few HTLCs their last.
-    let penalties = ranked.partition_point(|bidder| bidder.claim.is_penalty);
-    let at_risk = penalties..ranked.partition_point(|bidder| rank(bidder) < Rank::Due(0));
-    if penalties > 0 && rooms[at_risk.clone()].iter().sum::<Weight>() <= MOST_INSURED {
+    // A mass of penalties loses a block at worst, so it must not cost a few HTLCs their margin.
+    let first_of = |kind: Rank| ranked.partition_point(|bidder| rank(bidder) < kind);
+    let penalties = first_of(Rank::Penalty(0))..first_of(Rank::AtRisk(0));
+    let at_risk = penalties.end..first_of(Rank::Due(0));
+    if !penalties.is_empty() && rooms[at_risk.clone()].iter().sum::<Weight>() <= MOST_INSURED {
         let competition = behind.competition(Weight::MAX_BLOCK - UNSEEN - MOST_INSURED);
         for place in at_risk {
             (bids[place], competitions[place]) = (bid(place, None, competition), competition);
@@ -157,7 +166,8 @@ pub(crate) fn bids(ranked: &[Bidder], market: &Market, height: u32, headroom: u6
         }
     }
     let mut on_cheats: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for ((bidder, bid), urgency) in ranked[..penalties].iter().zip(&mut bids).zip(&urgencies) {
+    let all = ranked.iter().zip(&mut bids).zip(&urgencies);
+    for ((bidder, bid), urgency) in all.take(penalties.end).skip(penalties.start) {
         on_cheats.entry(bidder.claim.key.channel).or_default().push((bidder, bid, urgency));
     }
     on_cheats.into_values().for_each(|penalties| pay_for_haste(penalties, market, height));
@@ -174,7 +184,7 @@ struct Thinnest {
 }
 
 fn thinnest_penalty(ranked: &[Bidder], rooms: &[Weight], market: &Market, height: u32) -> Option<Thinnest> {
-    let penalties = ranked.iter().zip(rooms).take_while(|(bidder, _)| bidder.claim.is_penalty);
+    let penalties = ranked.iter().zip(rooms).filter(|(bidder, _)| bidder.claim.is_penalty);
     let in_time = penalties.filter(|(bidder, room)| **room > Weight::ZERO && bidder.last_in_time > height);
     let rates =
         in_time.map(|(bidder, _)| (bidder.claim.own_means / bidder.claim.weight, bidder.last_in_time));
@@ -250,7 +260,7 @@ struct Behind {
 impl Behind {
     fn add(&mut self, bidder: &Bidder, bid: Bid, room: Weight) {
         let rate = bid.capped_rate(bidder.claim);
-        if room > Weight::ZERO {
+        if room > Weight::ZERO && !bidder.claim.is_penalty {
             // One claim's climb past a pin must not price every penalty.
             self.highest = self.highest.max(Some(rate.min(bid.opening_rate)));
         }
@@ -280,7 +290,6 @@ fn urgencies(
     rooms: &[Weight],
     market: &Market,
     height: u32,
-    headroom: u64,
 ) -> Vec<Urgency> {
     let blocks_left = |bidder: &Bidder| i64::from(bidder.deadline) - i64::from(height);
     let mut backlog = Weight::ZERO;
@@ -294,7 +303,7 @@ fn urgencies(
         slacks[place - 1] = slacks[place - 1].min(slacks[place]);
     }
     let mut cheats: BTreeMap<_, u64> = BTreeMap::new();
-    for (bidder, room) in ranked.iter().zip(rooms).take_while(|(bidder, _)| bidder.claim.is_penalty) {
+    for (bidder, room) in ranked.iter().zip(rooms).filter(|(bidder, _)| bidder.claim.is_penalty) {
         *cheats.entry(bidder.claim.key.channel).or_default() += room.to_wu();
     }
     let are_few = cheats.values().sum::<u64>() <= MOST_INSURED.to_wu();
@@ -302,7 +311,7 @@ fn urgencies(
     let hurried = ranked.iter().zip(rooms).filter(|(bidder, _)| is_hurried(bidder.claim));
     let are_few_hurried = hurried.map(|(_, room)| *room).sum::<Weight>() <= MOST_INSURED;
     let urgency = |(bidder, slack): (&Bidder, i64)| {
-        let &Bidder { claim, waited, miss, awaited, .. } = bidder;
+        let &Bidder { claim, waited, miss, awaited, headroom, .. } = bidder;
         let is_last_block = blocks_left(bidder) <= 1;
         let is_last_chance =
             blocks_left(bidder) == 1 || claim.is_penalty && bidder.last_in_time == height + 1;

@@ -332,17 +332,20 @@ impl Exposure {
         self.sums.apply(change, sums);
         self.crowd.count(channel, change);
         let own = self.nodes.entry(node).or_default();
-        own.sums.apply(change, sums);
-        if let (Close::Unconfirmed { outputs, .. }, 0) = (channel.close, sums.closes) {
-            // No close pays for more outputs than all of them are worth.
-            let output_sat = Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()).output_sat();
-            let outputs = outputs.min(value_sat(channel.htlcs.iter()).div_ceil(output_sat) as usize);
-            let channels = own.upstream.entry(outputs).or_default();
-            *channels = change(*channels, 1);
-        }
+        own.count(channel, sums, change);
         if own.sums.htlcs == 0 {
             self.nodes.remove(&node);
         }
+    }
+
+    /// What these channels alone would be insured with, and have reserved.
+    pub fn needs_sat(channels: impl Iterator<Item = (NodeId, Obligations)>, rates: Rates) -> (u64, u64) {
+        let mut nodes = BTreeMap::<_, NodeExposure>::new();
+        for (node, channel) in channels.filter(|(_, channel)| !channel.htlcs.is_empty()) {
+            nodes.entry(node).or_default().count(&channel, Sums::of(&channel, rates), |sum, part| sum + part);
+        }
+        let sum = |of: fn(&NodeExposure, Rates) -> u64| nodes.values().map(|node| of(node, rates)).sum();
+        (sum(NodeExposure::insured_sat), sum(NodeExposure::wanted_sat))
     }
 
     /// Returns whether they are new.
@@ -366,6 +369,22 @@ impl Exposure {
 }
 
 impl NodeExposure {
+    fn count(&mut self, channel: &Obligations, sums: Sums, change: fn(u64, u64) -> u64) {
+        self.sums.apply(change, sums);
+        if let (Close::Unconfirmed { outputs, .. }, 0) = (channel.close, sums.closes) {
+            // No close pays for more outputs than all of them are worth.
+            let output_sat = Prices::at_sat_vb(Cover::LEAST_SAT_VB.into()).output_sat();
+            let outputs = outputs.min(value_sat(channel.htlcs.iter()).div_ceil(output_sat) as usize);
+            let channels = self.upstream.entry(outputs).or_default();
+            *channels = change(*channels, 1);
+        }
+    }
+
+    /// All that the ledger reserves for it, if the wallet has enough.
+    pub fn wanted_sat(&self, rates: Rates) -> u64 {
+        self.sums.reserved_sat + self.incoming_sat(rates)
+    }
+
     /// A preimage can turn an offered HTLC into one that we are owed upstream, which takes that channel's close.
     pub fn incoming_sat(&self, rates: Rates) -> u64 {
         self.upstream_sat(rates.reserved()) + self.sums.incoming_sat

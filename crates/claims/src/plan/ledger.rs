@@ -8,12 +8,13 @@ mod rations;
 use std::collections::BTreeMap;
 
 use channel::{ChannelName, NodeId};
-use policy::{Prices, guaranteed_sat};
+use policy::{Prices, guaranteed_sat, in_proportion};
 
-use self::rations::{in_full, ration};
+use self::rations::{Purses, in_full, ration};
 use crate::plan::charges::Charges;
 use crate::plan::exposure::Exposure;
 use crate::plan::obligations::Obligations;
+use crate::plan::own_payments::OwnPayments;
 
 /// The rate at which each HTLC output of a confirmed commitment is reserved for, if at any.
 pub(crate) type RatesByOutput = BTreeMap<u32, Prices>;
@@ -44,6 +45,18 @@ pub(crate) struct Loan {
     pub coins_sat: u64,
 }
 
+/// The part of the wallet that wins the admitted HTLCs at the insured rate.
+#[derive(Clone, Copy)]
+pub(crate) struct Insurance {
+    pub sat: u64,
+    /// What the wallet is worth at that rate, where further inputs cost more.
+    pub of_worth_sat: u64,
+    /// Some HTLCs are beyond it.
+    pub is_partial: bool,
+    /// No block says what it took, so that rate may be asked already.
+    pub is_due: bool,
+}
+
 /// What is set aside for one channel.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Reservation {
@@ -56,7 +69,8 @@ impl Ledger {
     pub fn reserve(
         exposure: &Exposure,
         charges: &Charges,
-        [held_sat, insured_sat]: [u64; 2],
+        own: &OwnPayments,
+        (held_sat, insurance): (u64, Insurance),
         height: u32,
     ) -> Self {
         let (rates, for_htlcs_sat, nodes) =
@@ -65,33 +79,51 @@ impl Ledger {
         let guaranteed_sat = if nodes.len() > 1 { guaranteed_sat(held_sat, nodes.len()) } else { 0 };
         let (mut wants, mut against_pins_sat, mut incoming_sat) = (BTreeMap::new(), BTreeMap::new(), 0);
         for (id, node) in nodes {
-            let wanted_sat = node.sums.reserved_sat + node.incoming_sat(rates);
+            let wanted_sat = node.wanted_sat(rates);
             let spare_sat = guaranteed_sat.saturating_sub(wanted_sat + charges.of(*id));
             against_pins_sat.insert(*id, spare_sat.min(node.sums.against_pins_sat));
             wants.insert(*id, wanted_sat);
             incoming_sat += node.incoming_sat(rates);
         }
         let supply_sat = held_sat - against_pins_sat.values().sum::<u64>();
-        let left_sat = supply_sat.checked_sub(for_htlcs_sat + incoming_sat);
+        let beside = |others_sat| {
+            let kept_sat = in_proportion(held_sat, others_sat, insurance.of_worth_sat.max(1));
+            supply_sat.saturating_sub(kept_sat.min(insurance.sat))
+        };
+        let purses =
+            Purses { own_sat: beside(own.others_sat), with_distant_sat: beside(own.near_others_sat) };
+        let left_sat = supply_sat
+            .checked_sub(for_htlcs_sat + incoming_sat)
+            .zip(purses.own_sat.checked_sub(own.reserved_sat));
         let parts_sat = if left_sat.is_some() { wants } else { charges.divide(supply_sat, wants) };
-        let (reservations, surplus_sat) = match left_sat {
-            Some(left_sat) => (in_full(exposure, height), left_sat),
+        let (mut accounts, unreserved_sat, for_anyone_sat) = match left_sat {
+            Some((left_sat, own_sat)) => (in_full(exposure, height), left_sat, own_sat),
             None => {
-                let rations = ration(exposure, parts_sat.clone(), supply_sat, height);
+                let rations = ration(exposure, own, (parts_sat.clone(), supply_sat, purses), height);
                 let unplaced_sat = incoming_sat.saturating_sub(rations.incoming_sat);
-                (rations.reservations, rations.left_sat.saturating_sub(unplaced_sat))
+                (rations.accounts, rations.left_sat.saturating_sub(unplaced_sat), rations.for_own_sat)
             }
         };
+        // What no other claim may spend is no part of the surplus, so that no spender has to remember it.
+        let mut surplus_sat = unreserved_sat.min(for_anyone_sat);
+        accounts.raise(own.prices, unreserved_sat - surplus_sat, |node, htlc| !own.contains(node, htlc));
+        if insurance.is_due {
+            let kept_sat = surplus_sat.saturating_sub(held_sat.saturating_sub(insurance.sat));
+            accounts.raise(rates.to_win_insured(), kept_sat, |_, _| true);
+            surplus_sat -= kept_sat;
+        }
         let at_stress_sat =
             for_htlcs_sat.saturating_mul(rates.stress().sat_per_kwu) / rates.reserved().sat_per_kwu.max(1);
-        let stress_sat = at_stress_sat.min(exposure.sums().stress_sat).saturating_sub(for_htlcs_sat);
+        let stress_sat = at_stress_sat
+            .min(exposure.sums().stress_sat)
+            .saturating_sub(for_htlcs_sat + unreserved_sat - surplus_sat);
         Self {
-            reservations,
+            reservations: accounts.into_reservations(),
             reserved_sat: held_sat - surplus_sat,
             surplus_sat,
             against_pins_sat,
             parts_sat,
-            cushion_sat: stress_sat.max(insured_sat.saturating_sub(held_sat - surplus_sat)),
+            cushion_sat: stress_sat.max(insurance.sat.saturating_sub(held_sat - surplus_sat)),
             is_short: left_sat.is_none(),
             loan: Loan::default(),
         }

@@ -11,6 +11,7 @@ pub(crate) mod holdings;
 pub(crate) mod ledger;
 pub(crate) mod market;
 pub(crate) mod obligations;
+pub(crate) mod own_payments;
 pub(crate) mod price;
 pub(crate) mod promise;
 pub(crate) mod rehearsal;

@@ -236,7 +236,7 @@ impl Claim {
     }
 
     pub fn split(Split { coins, pieces, budget }: Split, deadline: u32) -> Self {
-        Self {
+        let split = Self {
             key: Key { channel: None, slot: Slot::Split },
             outpoints: coins.iter().map(|coin| coin.outpoint).collect(),
             weight: Split::weight(coins.len(), pieces.len()),
@@ -252,7 +252,8 @@ impl Claim {
             for_haste: Amount::ZERO,
             is_rushed: false,
             promise: None,
-        }
+        };
+        Self { own_means: budget.min(split.most_from_change()), ..split }
     }
 
     /// What a split could pay before its change became dust. Zero for any other claim.

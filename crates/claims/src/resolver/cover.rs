@@ -11,14 +11,11 @@ use signer::onchain::FeeCoin;
 use crate::Command;
 use crate::engine::Engine;
 use crate::plan::exposure::NodeExposure;
+use crate::plan::ledger::Insurance;
 use crate::resolver::reserve::Reserve;
 
 /// A replica drops a report that is a few seconds old.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
-
-/// Of the wallet. So one that is too small for the promised closes anyway does not stop every forward, and one of the
-/// recommended size keeps their cost at the promised rate.
-const MOST_PROMISED_PERCENT: u64 = 67;
 
 #[derive(Default)]
 pub(crate) struct CoverReport {
@@ -54,16 +51,15 @@ impl Engine {
 
     /// The promised closes' part of a wallet from which closes have `paid` so much already.
     fn promised_sat(&self, idle: u64, held_sat: u64, paid_sat: u64) -> u64 {
-        let (mass_close, prices) =
-            (self.forecast.mass_close, self.forecast.exposure.rates().to_win_insured());
-        let each_sat = prices.close_sat(0).min(Reserve::for_a_promised_close_sat(mass_close));
-        let most_sat = (held_sat + paid_sat) / 100 * MOST_PROMISED_PERCENT;
-        (mass_close.closes(idle) * each_sat).min(most_sat).saturating_sub(paid_sat)
+        let (mass_close, insured) = (self.forecast.mass_close, self.forecast.exposure.rates().insured);
+        let channels = [idle, self.unclosed_channels()];
+        Reserve::for_promised_closes_sat(mass_close, insured, channels, held_sat + paid_sat)
+            .saturating_sub(paid_sat)
     }
 
     /// How much of `supply_sat` insures HTLCs. No replica knows which were admitted, so their need counts as far as
     /// admission had room for it, and stays while the wallet shrinks. After a restart, the charges show what it held.
-    pub(crate) fn insure(&mut self, supply_sat: u64, is_unseen: bool) -> u64 {
+    pub(crate) fn insure(&mut self, supply_sat: u64, is_unseen: bool) -> Insurance {
         let (exposure, idle) = (&self.forecast.exposure, self.idle_channels());
         let (rates, spent_sat) = (exposure.rates(), self.forecast.charges.total_sat());
         let held = self.wallet.worth(FeeRate::from_sat_per_kwu(rates.insured.sat_per_kwu), |coin| coin.value);
@@ -76,11 +72,13 @@ impl Engine {
         let insured_sat = self.forecast.cover.insured_sat.max(held.to_sat() - promised_sat).min(need_sat);
         self.forecast.cover.insured_sat = insured_sat;
         let (held_sat, kept_sat) = (held.to_sat(), insured_sat.min(held.to_sat()));
-        if is_unseen && kept_sat > 0 {
+        let sat = if is_unseen && kept_sat > 0 {
             // The supply is counted at the estimate, and what every input costs beyond that may be gone already.
-            return supply_sat.saturating_sub(held_sat - kept_sat).max(kept_sat.min(supply_sat));
-        }
-        in_proportion(supply_sat, kept_sat, held_sat.max(1))
+            supply_sat.saturating_sub(held_sat - kept_sat).max(kept_sat.min(supply_sat))
+        } else {
+            in_proportion(supply_sat, kept_sat, held_sat.max(1))
+        };
+        Insurance { sat, of_worth_sat: held_sat, is_partial: kept_sat < need_sat, is_due: is_unseen }
     }
 
     /// An outage may come before the split confirms. So while channels outnumber coins, it backs only one channel's HTLC.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, FeeRate};
-use channel::ChannelName;
+use channel::{ChannelName, Direction};
 use policy::{MassClose, Prices};
-use quorum::Time;
+use quorum::{Time, prefix};
 
 use crate::engine::{Engine, RECORDS_READ_AHEAD};
 use crate::plan::charges::Charges;
@@ -15,6 +15,7 @@ use crate::plan::grants::reserved_for_split;
 use crate::plan::ledger::Ledger;
 use crate::plan::market::Market;
 use crate::plan::obligations::{Close, Obligations};
+use crate::plan::own_payments::OwnPayments;
 use crate::resolver::budget::less;
 use crate::resolver::case::Case;
 use crate::resolver::claim::Claim;
@@ -22,6 +23,7 @@ use crate::resolver::cover::CoverReport;
 use crate::resolver::reserve::{Reserve, prices_at};
 use crate::resolver::rush::Rush;
 use crate::tracker::deadlines::{BURIED, RECEIVED_LEAD};
+use crate::tracker::identify::Role;
 
 /// Open channels that have changed are counted in rounds, since most HTLCs are gone again by the next.
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -29,6 +31,8 @@ const STEP_EVERY: Duration = Duration::from_millis(20);
 const CHANNELS_PER_STEP: usize = 500;
 /// A new writer waits for up to two rounds, so with many channels the steps grow.
 const MOST_STEPS: usize = 30;
+/// Finding the own payments visits every HTLC, so with many it is done less often.
+const OWN_PAYMENTS_LAST_PER_HTLC: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 pub(crate) struct Forecast {
@@ -38,6 +42,8 @@ pub(crate) struct Forecast {
     pub charges: Charges,
     pub ledger: Ledger,
     is_ledger_outdated: bool,
+    own_payments: OwnPayments,
+    own_payments_until: Time,
     pub rush: Option<Rush>,
     /// The coins that the HTLCs lacked when the last round ended.
     coins_missing: u64,
@@ -156,22 +162,49 @@ impl Engine {
             return;
         }
         let whole = self.wallet.can_pay(market.planning_rate());
-        let (held, insured_sat) =
+        let (held, insurance) =
             (less(whole, self.reserved_for_split()), self.insure(whole.to_sat(), market.is_unseen()));
-        let Forecast { exposure, charges, ledger, mass_close, .. } = &mut self.forecast;
-        exposure.set_height(self.tracker.height());
+        self.forecast.exposure.set_height(self.tracker.height());
+        if !insurance.is_partial {
+            self.forecast.own_payments = OwnPayments::default();
+            self.forecast.own_payments_until = Time::ZERO;
+        } else if self.now >= self.forecast.own_payments_until {
+            self.find_own_payments();
+        }
+        let Forecast { exposure, charges, ledger, mass_close, own_payments, .. } = &mut self.forecast;
         let old = std::mem::replace(
             ledger,
-            Ledger::reserve(exposure, charges, [held.to_sat(), insured_sat], self.tracker.height()),
+            Ledger::reserve(
+                exposure,
+                charges,
+                own_payments,
+                (held.to_sat(), insurance),
+                self.tracker.height(),
+            ),
         );
         let closes = mass_close.closes(self.pending.ordered_closes());
         if ledger.surplus_sat < closes * Reserve::COIN_SAT {
             let promised_sat = closes * Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0);
-            ledger.lend(exposure, promised_sat, insured_sat);
+            ledger.lend(exposure, promised_sat, insurance.sat);
         }
         let closing = exposure.closing().map(|(id, _)| id);
         let regrouped = Vec::from_iter(closing.filter(|id| old.rationed(*id) != ledger.rationed(*id)));
         regrouped.into_iter().for_each(|id| self.refresh(id));
+    }
+
+    fn find_own_payments(&mut self) {
+        let on_chain = self.channels.cases.iter().flat_map(|(id, case)| {
+            let outputs = case.closure.iter().flat_map(|closure| &closure.outputs);
+            outputs.filter_map(|output| match output.role {
+                Role::Htlc(htlc) if htlc.direction == Direction::Received => {
+                    Some((id.node, prefix(&htlc.payment_hash)))
+                }
+                _ => None,
+            })
+        });
+        let Forecast { exposure, mass_close, own_payments, own_payments_until, .. } = &mut self.forecast;
+        *own_payments = OwnPayments::find(exposure, on_chain, mass_close.insured(Prices::default()));
+        *own_payments_until = self.now + OWN_PAYMENTS_LAST_PER_HTLC * exposure.sums().htlcs as u32;
     }
 
     pub(crate) fn reserved_for_split(&self) -> Amount {

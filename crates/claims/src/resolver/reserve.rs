@@ -24,6 +24,8 @@ impl Reserve {
     /// Two blocks' worth. A close that must wait for another's change is signed only after a block, and the next may
     /// come at once.
     const CLOSES_AT_ONCE: u64 = 4_400;
+    /// Of a wallet that is too small for the promised closes anyway, so that it does not stop every forward.
+    const MOST_PROMISED_PERCENT: u64 = 67;
 
     /// For the default mass close, with no HTLC pending.
     pub fn recommended(channels: usize) -> Self {
@@ -46,8 +48,29 @@ impl Reserve {
         Self { coins: coins as usize, coin_sat: Self::COIN_SAT }
     }
 
+    /// What admission keeps of `held_sat` for the promised closes, with so many channels idle and in all. HTLCs get no
+    /// more of a small wallet than of the recommended one, which leaves the closes their whole bid.
+    pub(crate) fn for_promised_closes_sat(
+        mass_close: MassClose,
+        insured: Prices,
+        [idle, channels]: [u64; 2],
+        held_sat: u64,
+    ) -> u64 {
+        let promised = Prices::at_sat_vb(mass_close.feerate_sat_vb.into());
+        let bid_sat = |prices: Prices| prices.times_percent(Prices::TO_WIN_PERCENT).close_sat(0);
+        let coin_sat = Self::COIN_SAT.saturating_sub(promised.fee_sat(FeeCoin::INPUT_WEIGHT.to_wu()));
+        let recommended_sat = Self::covering(mass_close, channels, 0, 0).coins as u64 * coin_sat;
+        let for_htlcs_sat = recommended_sat
+            .saturating_sub(mass_close.closes(channels) * bid_sat(promised))
+            .max(Self::SPARE_COINS * Self::COIN_SAT);
+        let closes = mass_close.closes(idle);
+        let whole_sat = (closes * bid_sat(promised)).min(held_sat.saturating_sub(for_htlcs_sat));
+        let each_sat = bid_sat(insured).min(Self::for_a_promised_close_sat(mass_close));
+        (closes * each_sat).min(held_sat / 100 * Self::MOST_PROMISED_PERCENT).max(whole_sat)
+    }
+
     /// With a margin of a half.
-    pub(crate) fn for_a_promised_close_sat(mass_close: MassClose) -> u64 {
+    fn for_a_promised_close_sat(mass_close: MassClose) -> u64 {
         Prices::at_sat_vb(mass_close.feerate_sat_vb.into()).close_sat(0) * 3 / 2
     }
 
@@ -125,6 +148,15 @@ pub fn mass_close_covered_by(status: &Status) -> MassClose {
 /// The rate in sat/vB up to which a replica admits only what its wallet can win.
 pub fn insured_sat_vb(chain: &ChainStatus) -> u64 {
     chain.mass_close.insured(Prices::at_sat_vb(chain.feerate_sat_vb)).fee_sat(4)
+}
+
+/// The part of a replica's wallet that insures the pending HTLCs, and that closes without any may not spend.
+pub fn kept_for_htlcs_sat(status: &Status) -> u64 {
+    let (chain, insured) = (&status.chain, insured_sat_vb(&status.chain));
+    let (held_sat, channels) = (Reserve::worth_sat(chain, insured), [unclosed(status); 2]);
+    let promised_sat =
+        Reserve::for_promised_closes_sat(chain.mass_close, Prices::at_sat_vb(insured), channels, held_sat);
+    chain.htlc_cover_sat.min(held_sat - promised_sat)
 }
 
 /// The highest rate in sat/vB at which its wallet could win every pending HTLC.

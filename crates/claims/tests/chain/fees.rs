@@ -61,7 +61,7 @@ fn with_a_high_floor_and_too_few_coins_the_most_urgent_go_first() {
         world.close(group, within);
         world.wait(8_000);
     }
-    assert!(world.has_alarm("waiting for fee coins"));
+    assert!(!world.has_alarm("waiting for fee coins"), "their change serves all in time");
     for (blocks, group) in (1..).zip(ids.chunks(3).rev()) {
         world.mine(1);
         assert_eq!((closed(&world, group), closed(&world, &ids)), (3, 3 * blocks));

@@ -420,8 +420,7 @@ fn even_if_it_divides_a_batch_or_meets_the_last_two_blocks() {
 
 #[test]
 fn a_blind_claim_is_in_its_last_block_beside_ordered_closes() {
-    let lost = Siege::blind_and(903_258, &[Twist::Closes, Twist::Outage]).play().1.len();
-    open_bug::expect_failure!("blind-claim-misses-its-last-block", lost, right: 0, today: 1);
+    assert_eq!(Siege::blind_and(903_258, &[Twist::Closes, Twist::Outage]).play(), (2, vec![]));
 }
 
 #[test]

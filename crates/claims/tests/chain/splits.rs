@@ -198,3 +198,14 @@ fn a_split_that_is_still_climbing_for_several_claims_is_not_stuck() {
         assert_eq!(ids.iter().map(|id| won(&mut world, *id, 2_000_000, expiry)).sum::<usize>(), 6);
     }
 }
+
+/// With hundreds of pieces, the premium alone is more than one of them.
+#[test]
+fn a_split_into_many_even_pieces_can_pay_its_premium() {
+    let mut world = crate::large_coins::world_at(30, &vec![250_000; 400]);
+    world.open_many(400).into_iter().for_each(|id| world.update(id, 3, 1_000));
+    world.wait(3_000);
+    world.mine(2);
+    assert!(!world.has_alarm("cannot be sent"));
+    assert!(world.status(0).fee_coins > 600, "{}", world.status(0).fee_coins);
+}

@@ -13,6 +13,7 @@ use super::Reservation;
 use crate::plan::distant::Lot;
 use crate::plan::exposure::{BARE_PERCENT, Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::obligations::{Obligation, Obligations, Title, value_sat};
+use crate::plan::own_payments::OwnPayments;
 use crate::tracker::deadlines::RECEIVED_LEAD;
 
 /// A satoshi of margin counts so many times less than one that wins an HTLC.
@@ -26,11 +27,23 @@ const THIN_THOUSANDTHS: u64 = 1005;
 /// A plan gives way to one that saves a twentieth more.
 const WORTH_A_CHANGE: u64 = 20;
 
-pub(super) struct Rations {
-    pub reservations: BTreeMap<ChannelName, Reservation>,
+/// Those of the channels that may have claims.
+pub(super) struct Accounts<'a>(Vec<(ChannelName, Account<'a>)>);
+
+/// The most that own payments may be given, alone and together with the distant HTLCs, among which they may be too.
+#[derive(Clone, Copy)]
+pub(super) struct Purses {
+    pub own_sat: u64,
+    pub with_distant_sat: u64,
+}
+
+pub(super) struct Rations<'a> {
+    pub accounts: Accounts<'a>,
     /// What the channels have been given that only a forward came in on.
     pub incoming_sat: u64,
     pub left_sat: u64,
+    /// The most of that which own payments may spend.
+    pub for_own_sat: u64,
 }
 
 /// One rise of a reservation. They sort in the order in which they are made.
@@ -48,6 +61,7 @@ struct Step {
 struct Outcome<'a> {
     accounts: Vec<(ChannelName, Account<'a>)>,
     left_sat: u64,
+    purses: Purses,
     saved: u64,
 }
 
@@ -201,6 +215,24 @@ impl<'a> Account<'a> {
     }
 }
 
+impl Accounts<'_> {
+    /// Gives these `prices` to the HTLCs that have a reservation and are `meant`, the largest first, while `sat` lasts.
+    pub fn raise(&mut self, prices: Prices, mut sat: u64, meant: impl Fn(NodeId, &Obligation) -> bool) {
+        let mut places = Vec::new();
+        for (number, (id, account)) in self.0.iter().enumerate().take_while(|_| sat > 0) {
+            let htlcs = account.htlcs.iter().enumerate();
+            let htlcs = htlcs.filter(|(_, (htlc, rate))| rate.is_some() && meant(id.node, htlc));
+            places.extend(htlcs.map(|(place, (htlc, _))| (Reverse(htlc.sat), number, place)));
+        }
+        places.sort_unstable();
+        places.into_iter().for_each(|(_, number, place)| self.0[number].1.raise(place, prices, &mut sat));
+    }
+
+    pub fn into_reservations(self) -> BTreeMap<ChannelName, Reservation> {
+        self.0.into_iter().map(|(id, account)| (id, account.into_reservation())).collect()
+    }
+}
+
 /// The rates by which an HTLC gets to its whole reservation, each with its merit. The first may well win it, and the
 /// others only insure it. So a large HTLC gets its margin before a small one gets anything, but not before its equal.
 fn steps_up(Rates { going, least, .. }: Rates, merit: u64) -> [(Prices, u64); 4] {
@@ -214,24 +246,24 @@ fn steps_up(Rates { going, least, .. }: Rates, merit: u64) -> [(Prices, u64); 4]
 }
 
 /// With enough for all, the open channels need not be looked at.
-pub(super) fn in_full(exposure: &Exposure, height: u32) -> BTreeMap<ChannelName, Reservation> {
+pub(super) fn in_full(exposure: &Exposure, height: u32) -> Accounts<'_> {
     let (rates, mut left_sat) = (exposure.rates(), exposure.sums().reserved_sat);
     let reserve = |(id, channel)| {
         let mut account = Account::new(channel, rates);
         (0..account.htlcs.len()).for_each(|place| account.raise(place, rates.reserved(), &mut left_sat));
-        (id, account.into_reservation())
+        (id, account)
     };
-    exposure.claiming(height).map(reserve).collect()
+    Accounts(exposure.claiming(height).map(reserve).collect())
 }
 
 /// Greedily, by value over cost: first within each node's part, and then with what they all leave. That alone could give
 /// up any sum for a cheaper one, so the dearest channels that it leaves out are also tried first.
-pub(super) fn ration(
-    exposure: &Exposure,
-    parts: BTreeMap<NodeId, u64>,
-    supply_sat: u64,
+pub(super) fn ration<'a>(
+    exposure: &'a Exposure,
+    own: &OwnPayments,
+    (parts, supply_sat, purses): (BTreeMap<NodeId, u64>, u64, Purses),
     height: u32,
-) -> Rations {
+) -> Rations<'a> {
     let rates = exposure.rates();
     let mut accounts =
         Vec::from_iter(exposure.near().map(|(id, channel)| (id, Account::new(channel, rates))));
@@ -249,7 +281,8 @@ pub(super) fn ration(
         Outcome::of(
             (accounts.clone(), lots.clone()),
             first.iter().chain(&steps),
-            (parts.clone(), supply_sat),
+            (parts.clone(), supply_sat, purses),
+            own,
             rates,
             height,
         )
@@ -288,9 +321,9 @@ pub(super) fn ration(
     let incoming_sat = only_incoming.map(|(_, account)| account.close_sat).sum();
     let mut kept =
         BTreeMap::from_iter(best.accounts.into_iter().filter(|(_, account)| account.total_sat() > 0));
-    let closing =
-        exposure.claiming(height).filter_map(|(id, _)| Some((id, kept.remove(&id)?.into_reservation())));
-    Rations { reservations: closing.collect(), incoming_sat, left_sat: best.left_sat }
+    let closing = exposure.claiming(height).filter_map(|(id, _)| kept.remove_entry(&id));
+    let for_own_sat = best.purses.own_sat;
+    Rations { accounts: Accounts(closing.collect()), incoming_sat, left_sat: best.left_sat, for_own_sat }
 }
 
 /// A forward whose channels are both open most likely needs no fee, and seldom both closes. So what only insures such
@@ -373,15 +406,24 @@ impl<'a> Outcome<'a> {
     fn of<'s>(
         (mut accounts, mut lots): (Vec<(ChannelName, Account<'a>)>, Vec<LotAccount>),
         steps: impl Iterator<Item = &'s Step> + Clone,
-        (mut parts, mut left_sat): (BTreeMap<NodeId, u64>, u64),
+        (mut parts, mut left_sat, mut purses): (BTreeMap<NodeId, u64>, u64, Purses),
+        own: &OwnPayments,
         rates: Rates,
         height: u32,
     ) -> Self {
         let nodes =
             Vec::from_iter(accounts.iter().map(|(id, _)| id.node).chain(lots.iter().map(|lot| lot.node)));
-        let mut take = |step: &Step, left_sat: &mut u64| match step.account.checked_sub(accounts.len()) {
-            None => accounts[step.account].1.take(step, left_sat),
-            Some(lot) => lots[lot].raise(step.prices, left_sat),
+        let mut take = |step: &Step, left_sat: &mut u64| {
+            let Purses { own_sat, with_distant_sat } = &mut purses;
+            let Some((id, account)) = accounts.get_mut(step.account) else {
+                let lot = &mut lots[step.account - accounts.len()];
+                return pay_from([left_sat, with_distant_sat], |sat| lot.raise(step.prices, sat));
+            };
+            if step.htlc.is_some_and(|place| own.contains(id.node, account.htlcs[place].0)) {
+                pay_from([left_sat, own_sat, with_distant_sat], |sat| account.take(step, sat));
+            } else {
+                account.take(step, left_sat);
+            }
         };
         if parts.len() > 1 {
             left_sat -= parts.values().sum::<u64>();
@@ -390,12 +432,23 @@ impl<'a> Outcome<'a> {
         }
         steps.for_each(|step| take(step, &mut left_sat));
         let mut saved = lots.iter().map(|lot| lot.weighed_gain(rates.least)).fold(0, u64::saturating_add);
-        for (_, account) in &mut accounts {
+        for (id, account) in &mut accounts {
             if account.gain_sat(rates.least) == 0 {
-                left_sat += account.give_up_htlcs();
+                let is_own = account.chosen().all(|htlc| own.contains(id.node, htlc));
+                let freed_sat = account.give_up_htlcs();
+                left_sat += freed_sat;
+                purses.own_sat += if is_own { freed_sat } else { 0 };
             }
             saved = saved.saturating_add(account.weighed_gain(rates.least, height));
         }
-        Self { accounts, left_sat, saved }
+        Self { accounts, left_sat, purses, saved }
     }
+}
+
+/// Lets `spend` take what all of the purses have, and charges it to each.
+fn pay_from<const N: usize>(purses: [&mut u64; N], spend: impl FnOnce(&mut u64)) {
+    let had_sat = purses.iter().map(|sat| **sat).min().unwrap_or(0);
+    let mut left_sat = had_sat;
+    spend(&mut left_sat);
+    purses.into_iter().for_each(|sat| *sat -= had_sat - left_sat);
 }

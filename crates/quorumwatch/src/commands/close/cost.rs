@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use bitcoin::FeeRate;
 use channel::ChannelId;
-use claims::{Reserve, closes_payable_by};
+use claims::{Reserve, closes_payable_by, kept_for_htlcs_sat};
 use client::ChannelBrief;
-use policy::Prices;
+use policy::{Prices, in_proportion};
 use quorum::{ChainStatus, Status};
 use signer::onchain::FeeCoin;
 
@@ -18,11 +18,14 @@ pub struct Cost {
     pub new: Closes,
     /// Those together with every frozen channel whose close has yet to confirm.
     all: Closes,
+    /// What insures the HTLCs of other channels.
+    kept_sat: u64,
 }
 
 pub struct Closes {
     pub channels: u64,
     sat: u64,
+    htlcs: u64,
 }
 
 impl Cost {
@@ -39,7 +42,10 @@ impl Cost {
             (status.sealed + status.frozen).saturating_sub(chain.confirmed_closes).max(chain.claims_pending);
         let earlier = unconfirmed.filter(|it| it.frozen).take(under_way as usize);
         let (new, all) = (Closes::of(&chain, named.clone()), Closes::of(&chain, named.chain(earlier)));
-        Some(Self { chain, new, all })
+        let pending: u64 = channels.iter().filter(|it| !it.pruned).map(|it| u64::from(it.htlcs)).sum();
+        let others_sat = in_proportion(chain.htlc_cover_sat, pending - all.htlcs, pending.max(1));
+        let kept_sat = kept_for_htlcs_sat(status).min(others_sat);
+        Some(Self { chain, new, all, kept_sat })
     }
 
     pub fn describe(&self) -> String {
@@ -71,6 +77,12 @@ impl Cost {
         if self.all.sat > held_sat {
             return Some(format!("The fee wallet is {} sat short.", grouped(self.all.sat - held_sat)));
         }
+        if self.all.sat + self.kept_sat > held_sat {
+            let (short, kept) = (grouped(self.all.sat + self.kept_sat - held_sat), grouped(self.kept_sat));
+            return Some(format!(
+                "The fee wallet is {short} sat short, since {kept} sat insure pending HTLCs."
+            ));
+        }
         // A close holds its coin until it confirms, and the change then pays for the next.
         let rate = FeeRate::from_sat_per_vb(self.chain.feerate_sat_vb).unwrap_or(FeeRate::MAX);
         let at_once = closes_payable_by(&self.chain, rate);
@@ -87,6 +99,10 @@ impl Closes {
         let (channels, htlcs) = closing.fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + u64::from(it.htlcs)));
         // A list has no amounts, and a small HTLC is not claimed. But the replica has priced them all.
         let for_htlcs = htlcs * (prices.output_sat() + prices.claim_sat(u64::MAX, true));
-        Self { channels, sat: channels * prices.close_sat(0) + for_htlcs.min(chain.fee_reserve_needed_sat) }
+        Self {
+            channels,
+            htlcs,
+            sat: channels * prices.close_sat(0) + for_htlcs.min(chain.fee_reserve_needed_sat),
+        }
     }
 }
