@@ -59,6 +59,8 @@ pub struct WalletMeasure {
     /// Its need is that of the promised closes alone.
     pub common: Cover,
     pub needs: BTreeMap<NodeId, NodeNeed>,
+    /// Each node's [`Cover::slots`].
+    pub slots: BTreeMap<NodeId, u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,7 +77,7 @@ impl NodeNeed {
 }
 
 /// How the fee wallet stands for one node. The other nodes' parts and needs are left out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cover {
     pub held_sat: u64,
     /// For our HTLCs, and for the closes that are pending or promised.
@@ -90,7 +92,7 @@ pub struct Cover {
     pub least_htlc_sat: u64,
     /// The going rate, or [`Cover::LEAST_SAT_VB`] if that is more. A commitment's padding is judged by it.
     pub padding_prices: Prices,
-    /// The most that a peer can fill on any one channel.
+    /// The most that a peer can fill on any one channel of the node.
     pub slots: u16,
     /// The need counts every update that the replica held this long ago.
     pub age_ms: u64,

@@ -232,6 +232,7 @@ impl Engine {
             cases: &self.channels.cases,
             split: split.as_ref(),
             has_several_channels,
+            admission_awaits_split: self.forecast.cover.awaits_split,
             height,
             now: self.now,
         };

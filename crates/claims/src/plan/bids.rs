@@ -285,12 +285,7 @@ impl Behind {
     }
 }
 
-fn urgencies(
-    ranked: &[Bidder],
-    rooms: &[Weight],
-    market: &Market,
-    height: u32,
-) -> Vec<Urgency> {
+fn urgencies(ranked: &[Bidder], rooms: &[Weight], market: &Market, height: u32) -> Vec<Urgency> {
     let blocks_left = |bidder: &Bidder| i64::from(bidder.deadline) - i64::from(height);
     let mut backlog = Weight::ZERO;
     let mut slacks = Vec::with_capacity(ranked.len());

@@ -23,6 +23,8 @@ pub(crate) struct CoverReport {
     next_report: Time,
     /// The part of the HTLCs' need that the wallet has had room for.
     insured_sat: u64,
+    /// Admission has less room until the pending split confirms.
+    pub awaits_split: bool,
 }
 
 impl CoverReport {
@@ -41,7 +43,9 @@ impl Engine {
         }
         report.next_report = self.now + REPORT_EVERY;
         self.insure(0, false);
-        self.command(Command::SetCover(as_of.map(|as_of| self.measure(as_of))));
+        let (measure, awaits_split) = as_of.map(|as_of| self.measure(as_of)).unzip();
+        self.forecast.cover.awaits_split = awaits_split == Some(true);
+        self.command(Command::SetCover(measure));
     }
 
     pub(super) fn idle_channels(&self) -> u64 {
@@ -89,7 +93,8 @@ impl Engine {
         if channels > 1 && self.wallet.coins_missing(channels, one) > 0 { one } else { Amount::MAX_MONEY }
     }
 
-    fn measure(&self, as_of: Time) -> WalletMeasure {
+    /// Also returns whether the pending split's coins count for less than they hold.
+    fn measure(&self, as_of: Time) -> (WalletMeasure, bool) {
         let exposure = &self.forecast.exposure;
         let rate = FeeRate::from_sat_per_kwu(exposure.rates().insured.sat_per_kwu);
         let prices = exposure.rates().to_win_insured();
@@ -97,14 +102,22 @@ impl Engine {
         let stuck = self.pending.stuck_coins(self.tracker.height());
         let fee_for = |coin: FeeCoin| stuck.get(&coin.outpoint).copied().unwrap_or_default();
         let for_a_coin = self.wallet.spendable(rate).map(fee_for).min().unwrap_or_default();
-        let while_split = self.most_for_a_coin_in_a_split();
-        let held = self.wallet.worth(rate, |coin| match change.get(&coin.outpoint) {
-            _ if self.wallet.leaving.may_be_at_miners(coin.outpoint) => Amount::ZERO,
-            None if self.wallet.splitting.contains(&coin.outpoint) => coin.value.min(while_split),
-            change => change.copied().unwrap_or(coin.value),
-        });
+        let worth_sat = |while_split| {
+            let worth = self.wallet.worth(rate, |coin| match change.get(&coin.outpoint) {
+                _ if self.wallet.leaving.may_be_at_miners(coin.outpoint) => Amount::ZERO,
+                None if self.wallet.splitting.contains(&coin.outpoint) => coin.value.min(while_split),
+                change => change.copied().unwrap_or(coin.value),
+            });
+            worth.to_sat()
+        };
+        let held_sat = worth_sat(Amount::MAX_MONEY);
+        let unsplit_sat = if self.wallet.splitting.is_empty() {
+            held_sat
+        } else {
+            worth_sat(self.most_for_a_coin_in_a_split())
+        };
         // What is offered has left the wallet, and so is needed no longer.
-        let (held_sat, paid_sat) = (held.to_sat(), offered.values().map(|own| own.closes_sat).sum::<u64>());
+        let paid_sat = offered.values().map(|own| own.closes_sat).sum::<u64>();
         let idle = self.idle_channels();
         let promised_sat = |idle| self.promised_sat(idle, held_sat, paid_sat);
         let unpaid =
@@ -116,10 +129,15 @@ impl Engine {
             }));
         let unpaid_sat = unpaid.values().sum();
         let closes_sat = |idle| promised_sat(idle).max(unpaid_sat);
-        // A forward's close takes the place of an idle one's, if all of those count.
-        let close_sat = prices.close_sat(0) + closes_sat(idle) - closes_sat(idle + 1);
+        // A forward's close takes the place of an idle one's, if all of those count and no coin is in a split.
+        let replaced_sat = if unsplit_sat < held_sat { 0 } else { closes_sat(idle + 1) - closes_sat(idle) };
+        let close_sat = prices.close_sat(0).saturating_sub(replaced_sat);
+        let slots = self.channels.index.most_slots().filter(|_| !self.forecast.ignores_free_slots);
+        let slots = BTreeMap::from_iter(slots.map(|(node, slots)| (node, slots as u16)));
+        // The promised closes have time for a split, so its coins count in full for them.
+        let counted_sat = held_sat.min(unsplit_sat + promised_sat(idle));
         let common = Cover {
-            held_sat,
+            held_sat: counted_sat,
             needed_sat: promised_sat(idle),
             htlcs_sat: 0,
             close_sat,
@@ -127,7 +145,7 @@ impl Engine {
             // That fee is over a close's own only at rates at which the claim and its sweep cost less again.
             least_htlc_sat: 2 * for_a_coin.to_sat() * 100 / Prices::WORTHWHILE_PERCENT,
             padding_prices: exposure.rates().stress(),
-            slots: if self.forecast.ignores_free_slots { 0 } else { self.channels.index.most_slots() as u16 },
+            slots: slots.values().copied().max().unwrap_or(0),
             age_ms: self.now.saturating_sub(as_of).as_millis() as u64,
         };
         let mut needs = BTreeMap::from_iter(exposure.nodes().iter().map(|(node, own)| {
@@ -144,6 +162,6 @@ impl Engine {
         for (node, own_sat) in unpaid.into_iter().filter(|_| excess_sat > 0) {
             needs.entry(node).or_default().closes_sat = in_proportion(excess_sat, own_sat, unpaid_sat);
         }
-        WalletMeasure { common, needs }
+        (WalletMeasure { common, needs, slots }, counted_sat < held_sat)
     }
 }

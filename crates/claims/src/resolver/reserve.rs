@@ -1,8 +1,9 @@
 //! How much the fee wallet should hold.
 
 use bitcoin::{Amount, FeeRate};
+use channel::ChannelLimits;
 use policy::{MassClose, Prices, in_proportion};
-use quorum::{ChainStatus, Status};
+use quorum::{ChainStatus, Cover, Status};
 use signer::onchain::FeeCoin;
 
 use crate::plan::market::{HIGHEST_BELIEVED, fee_at};
@@ -67,6 +68,18 @@ impl Reserve {
         let whole_sat = (closes * bid_sat(promised)).min(held_sat.saturating_sub(for_htlcs_sat));
         let each_sat = bid_sat(insured).min(Self::for_a_promised_close_sat(mass_close));
         (closes * each_sat).min(held_sat / 100 * Self::MOST_PROMISED_PERCENT).max(whole_sat)
+    }
+
+    /// How many of the dearest forwards one node is admitted beside the promised closes, on channels with the usual slots.
+    pub fn least_forwards(&self, mass_close: MassClose, channels: u64) -> u64 {
+        let insured = mass_close.insured(Prices::default());
+        let input_sat = insured.fee_sat(FeeCoin::INPUT_WEIGHT.to_wu());
+        let held_sat = self.coins as u64 * self.coin_sat.saturating_sub(input_sat);
+        let needed_sat = Self::for_promised_closes_sat(mass_close, insured, [channels; 2], held_sat);
+        let prices = insured.times_percent(Prices::TO_WIN_PERCENT);
+        let slots = ChannelLimits::USUAL.htlcs_each_way;
+        let cover = Cover { close_sat: prices.close_sat(0), prices, slots, ..Cover::default() };
+        (held_sat - needed_sat) / cover.cost_of_forwards([u64::MAX].into_iter())
     }
 
     /// With a margin of a half.

@@ -1,11 +1,11 @@
 //! Every channel, findable by its funding output and by the height at which it next needs attention.
 //! A block costs only what it touches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use channel::{ChannelName, ChannelParams, MAX_HTLCS, tx};
+use channel::{ChannelName, ChannelParams, MAX_HTLCS, NodeId, tx};
 use quorum::Channel;
 use rustc_hash::FxHashMap;
 
@@ -39,7 +39,7 @@ pub(crate) struct Index {
     in_order: BTreeSet<ChannelName>,
     by_funding: BTreeSet<(u64, ChannelName)>,
     by_wake: BTreeSet<(u32, ChannelName)>,
-    by_slots: BTreeSet<(usize, ChannelName)>,
+    by_slots: BTreeMap<NodeId, BTreeSet<(usize, ChannelName)>>,
     /// Those whose HTLCs have to be counted again.
     changed: Vec<ChannelName>,
 }
@@ -71,8 +71,9 @@ impl Index {
         self.channels.len()
     }
 
-    pub fn most_slots(&self) -> usize {
-        self.by_slots.last().map_or(0, |(slots, _)| *slots)
+    /// On any one channel of each node.
+    pub fn most_slots(&self) -> impl Iterator<Item = (NodeId, usize)> {
+        self.by_slots.iter().filter_map(|(node, channels)| Some((*node, channels.last()?.0)))
     }
 
     pub fn get(&self, id: ChannelName) -> Option<&Arc<Channel>> {
@@ -115,7 +116,7 @@ impl Index {
         self.changed.extend(has_htlcs.then_some(record.id));
         self.in_order.insert(record.id);
         self.by_funding.insert((fingerprint(funding), record.id));
-        self.by_slots.insert((slots(&record), record.id));
+        self.by_slots.entry(record.id.node).or_default().insert((slots(&record), record.id));
         self.channels.insert(
             record.id,
             Entry {
@@ -133,7 +134,7 @@ impl Index {
         self.set_wake(id, None);
         self.in_order.remove(&id);
         let Some(Entry { record, .. }) = self.channels.remove(&id) else { return };
-        self.by_slots.remove(&(slots(&record), id));
+        self.by_slots.entry(id.node).or_default().remove(&(slots(&record), id));
         if let Some(outpoint) = funding(&record) {
             self.by_funding.remove(&(fingerprint(outpoint), id));
         }

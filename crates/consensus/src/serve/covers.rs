@@ -17,7 +17,7 @@ pub(crate) struct Covers {
 
 impl Covers {
     pub fn divide(
-        WalletMeasure { common, needs }: WalletMeasure,
+        WalletMeasure { common, needs, slots }: WalletMeasure,
         census: &Census,
         live_nodes: usize,
     ) -> Self {
@@ -33,7 +33,8 @@ impl Covers {
             }));
         let cover = |(node, part_sat): (&NodeId, u64)| {
             let (needed_sat, htlcs_sat) = (common.needed_sat + need(node).total_sat(), need(node).htlcs_sat);
-            (*node, Cover { needed_sat, htlcs_sat, ..with_part(part_sat) })
+            let slots = slots.get(node).copied().unwrap_or(common.slots);
+            (*node, Cover { needed_sat, htlcs_sat, slots, ..with_part(part_sat) })
         };
         Self {
             by_node: nodes.iter().zip(allot(room_sat, &demands)).map(cover).collect(),

@@ -430,7 +430,13 @@ impl Bench {
 
     pub fn step(&mut self, time: Duration) {
         self.now += time;
-        let measure = || Some(quorum::WalletMeasure { common: COVER, needs: Default::default() });
+        let measure = || {
+            Some(quorum::WalletMeasure {
+                common: COVER,
+                needs: Default::default(),
+                slots: Default::default(),
+            })
+        };
         self.replicas.iter_mut().flatten().for_each(|replica| replica.set_cover(self.now, measure()));
         self.replicas.iter_mut().flatten().for_each(|replica| replica.tick(self.now));
         let due = self.writers.iter_mut().filter(|writer| writer.poll_timeout() <= self.now);

@@ -245,7 +245,9 @@ pub(super) fn print_fee_wallet(
         count(reserve.coins as u64, "coin")
     )?;
     let (closes, rate) = (layout.mass_close.closes(channels.into()), layout.mass_close.feerate_sat_vb);
-    say!("That covers {} at {rate} sat/vB, beside about 250 pending forwards.", count(closes, "close"))?;
+    let forwards = count(reserve.least_forwards(layout.mass_close, channels.into()), "pending forward");
+    say!("That covers {} at {rate} sat/vB, beside {forwards} of any size.", count(closes, "close"))?;
+    say!("Forwards that are small or share their channels take less.")?;
     Ok(())
 }
 
