@@ -228,6 +228,7 @@ impl Engine {
             empty_blocks,
             market,
             exposure,
+            own_payments: &self.forecast.own_payments,
             charges,
             cases: &self.channels.cases,
             split: split.as_ref(),

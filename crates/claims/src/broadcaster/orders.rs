@@ -132,6 +132,9 @@ impl Engine {
         let insured = FeeRate::from_sat_per_kwu(self.forecast.exposure.rates().insured.sat_per_kwu);
         let is_blind = market.is_unseen() && !claim.is_penalty && !claim.stake.contested.is_empty();
         let blind_rate = is_blind.then(|| draft.bid.rate.min(insured));
+        // If too few coins pay their way, the others still reach a lower rate.
+        let blind_rate =
+            blind_rate.filter(|rate| self.wallet.can_pay(*rate) >= fee_at(*rate, claim.weight_with(1)));
         let pay_their_way =
             |coins: &[FeeCoin]| blind_rate.is_none_or(|rate| worth_of(coins, rate) > Amount::ZERO);
         let cannot_await_split = is_blind && need < Need::CanWait && draft.bid.going_rate > rate;

@@ -29,6 +29,8 @@ pub(crate) struct Rates {
     pub least: Prices,
     /// The highest that admission allows for.
     pub insured: Prices,
+    /// What it allows for in a calm, or the going rate if that is more. An HTLC that is pending may have no more.
+    pub surely_insured: Prices,
 }
 
 impl Rates {

@@ -12,7 +12,7 @@ use policy::{Prices, guaranteed_sat, in_proportion};
 
 use self::rations::{Purses, in_full, ration};
 use crate::plan::charges::Charges;
-use crate::plan::exposure::Exposure;
+use crate::plan::exposure::{BARE_PERCENT, Exposure, RESERVED_PERCENT};
 use crate::plan::obligations::Obligations;
 use crate::plan::own_payments::OwnPayments;
 
@@ -49,12 +49,21 @@ pub(crate) struct Loan {
 #[derive(Clone, Copy)]
 pub(crate) struct Insurance {
     pub sat: u64,
-    /// What the wallet is worth at that rate, where further inputs cost more.
+    /// What it and the whole wallet are worth at that rate, where further inputs cost more.
+    pub worth_sat: u64,
     pub of_worth_sat: u64,
     /// Some HTLCs are beyond it.
     pub is_partial: bool,
     /// No block says what it took, so that rate may be asked already.
     pub is_due: bool,
+}
+
+impl Insurance {
+    /// The prices that just win at this rate, that leave a margin, and that also pay for the inputs of small coins.
+    fn steps(self, insured: Prices) -> [Prices; 3] {
+        let [bare, ample] = [BARE_PERCENT, RESERVED_PERCENT].map(|percent| insured.times_percent(percent));
+        [bare, ample, ample.times_percent(in_proportion(100, self.sat, self.worth_sat).min(1_000))]
+    }
 }
 
 /// What is set aside for one channel.
@@ -106,11 +115,14 @@ impl Ledger {
         };
         // What no other claim may spend is no part of the surplus, so that no spender has to remember it.
         let mut surplus_sat = unreserved_sat.min(for_anyone_sat);
-        accounts.raise(own.prices, unreserved_sat - surplus_sat, |node, htlc| !own.contains(node, htlc));
+        let is_other = |node, htlc: &_| !own.contains(node, htlc);
+        let too_little_sat =
+            accounts.raise(insurance.steps(own.insured), unreserved_sat - surplus_sat, is_other);
         if insurance.is_due {
+            // What cannot insure an HTLC may still win it at a lower rate.
+            surplus_sat += too_little_sat;
             let kept_sat = surplus_sat.saturating_sub(held_sat.saturating_sub(insurance.sat));
-            accounts.raise(rates.to_win_insured(), kept_sat, |_, _| true);
-            surplus_sat -= kept_sat;
+            surplus_sat -= kept_sat - accounts.raise(insurance.steps(rates.insured), kept_sat, |_, _| true);
         }
         let at_stress_sat =
             for_htlcs_sat.saturating_mul(rates.stress().sat_per_kwu) / rates.reserved().sat_per_kwu.max(1);

@@ -15,21 +15,15 @@ pub(crate) struct OwnPayments {
     hashes: FxHashSet<(NodeId, HashPrefix)>,
     /// What they add to the reservations, if the wallet has enough.
     pub reserved_sat: u64,
-    /// What wins the other HTLCs at these prices, and the part of that for those which are not distant.
-    pub prices: Prices,
+    /// What wins the other HTLCs at this rate, and the part of that for those which are not distant.
+    pub insured: Prices,
     pub others_sat: u64,
     pub near_others_sat: u64,
 }
 
 impl OwnPayments {
-    /// `on_chain` are the HTLCs received on closed channels, which may be no obligations any more. The others are kept
-    /// what wins them at the `least` insured rate, or at the going rate if that is more. With more, they could take
-    /// what a forward that passes for an own payment was admitted with.
-    pub fn find(
-        exposure: &Exposure,
-        on_chain: impl Iterator<Item = (NodeId, HashPrefix)>,
-        least: Prices,
-    ) -> Self {
+    /// `on_chain` are the HTLCs received on closed channels, which may be no obligations any more.
+    pub fn find(exposure: &Exposure, on_chain: impl Iterator<Item = (NodeId, HashPrefix)>) -> Self {
         let hashes = |is_offered: bool| {
             exposure.channels().flat_map(move |(id, channel)| {
                 let htlcs = channel.htlcs.iter().filter(move |it| (it.title == Title::Offered) == is_offered);
@@ -41,7 +35,8 @@ impl OwnPayments {
         if own.hashes.is_empty() {
             return own;
         }
-        let rates = Rates { insured: least.max(exposure.rates().going), ..exposure.rates() };
+        // With more, the others could take what a forward that passes for an own payment was admitted with.
+        let rates = Rates { insured: exposure.rates().surely_insured, ..exposure.rates() };
         let others = |(id, channel): (ChannelName, &Obligations)| {
             let htlcs = Vec::from_iter(channel.htlcs.iter().filter(|it| !own.contains(id.node, it)).copied());
             (id.node, Obligations { close: channel.close, htlcs })
@@ -50,7 +45,7 @@ impl OwnPayments {
         let (near_others_sat, _) = Exposure::needs_sat(exposure.near().map(others), rates);
         let all_sat: u64 = exposure.nodes().values().map(|node| node.wanted_sat(rates)).sum();
         let reserved_sat = all_sat.saturating_sub(reserved_sat);
-        Self { reserved_sat, prices: rates.to_win_insured(), others_sat, near_others_sat, ..own }
+        Self { reserved_sat, insured: rates.insured, others_sat, near_others_sat, ..own }
     }
 
     pub fn contains(&self, node: NodeId, htlc: &Obligation) -> bool {

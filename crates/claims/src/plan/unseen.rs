@@ -5,10 +5,13 @@
 //! cannot spend each other's insurance.
 
 use bitcoin::{Amount, FeeRate};
+use policy::in_proportion;
+use signer::onchain::FeeCoin;
 
 use crate::plan::bidding::Bid;
-use crate::plan::exposure::{BARE_PERCENT, Exposure};
+use crate::plan::exposure::{BARE_PERCENT, Exposure, RESERVED_PERCENT, Rates};
 use crate::plan::market::{Market, scaled};
+use crate::plan::own_payments::OwnPayments;
 use crate::plan::price::{Cause, Miss, most_unseen};
 use crate::resolver::claim::Claim;
 use crate::resolver::reserve::close_cost;
@@ -16,6 +19,9 @@ use crate::resolver::wallet::Wallet;
 
 /// A divided batch costs under so many times the whole: one part replaces that, and each pays its own overhead.
 const IF_DIVIDED: u64 = 3;
+
+/// In thousandths: how much further a sum that was counted with its margin goes at a bare bid.
+const WITH_MARGIN: u64 = 1000 * RESERVED_PERCENT / BARE_PERCENT;
 
 /// What a climb, an announcement and a last block's margin all stay under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,12 +60,39 @@ fn just_above(rate: FeeRate) -> FeeRate {
     scaled(rate, 10 * BARE_PERCENT)
 }
 
+/// The highest rate up to the insured one at which the wallet pays for every HTLC. That rises with the estimates, and
+/// the wallet may have been filled before they rose, or without admission.
+fn covered_rate(rates: Rates, insured_sat: u64, wallet: &Wallet) -> FeeRate {
+    let [going, least, most] = [rates.going, rates.surely_insured, rates.insured]
+        .map(|prices| FeeRate::from_sat_per_kwu(prices.sat_per_kwu));
+    let covered_at = |rate| {
+        let covered = in_proportion(most.to_sat_per_kwu(), wallet.can_pay(rate).to_sat(), insured_sat);
+        FeeRate::from_sat_per_kwu(covered)
+    };
+    match wallet.staying().map(|coin| coin.value).max() {
+        // Such coins have insured nothing, and would go wholly on their own inputs.
+        Some(largest) if wallet.can_pay(least) == Amount::ZERO => {
+            going.max(largest / 2 / FeeCoin::INPUT_WEIGHT)
+        }
+        // Up to the least rate, a wallet also stakes its margin.
+        _ => covered_at(most).min(most).max(scaled(covered_at(least), WITH_MARGIN).min(least)).max(going),
+    }
+}
+
 impl Unseen {
-    pub fn new(market: &Market, exposure: &Exposure, wallet: &Wallet, height: u32) -> Option<Self> {
+    pub fn new(
+        market: &Market,
+        exposure: &Exposure,
+        (wallet, own): (&Wallet, &OwnPayments),
+        height: u32,
+    ) -> Option<Self> {
         market.is_unseen().then(|| {
             let rates = exposure.rates();
-            let insured = FeeRate::from_sat_per_kwu(rates.insured.sat_per_kwu);
             let insured_sat: u64 = exposure.nodes().values().map(|node| node.insured_sat(rates)).sum();
+            let others_sat =
+                in_proportion(own.others_sat, rates.insured.sat_per_kwu, own.insured.sat_per_kwu);
+            let insured = covered_rate(rates, if others_sat > 0 { others_sat } else { insured_sat }, wallet);
+            let insured_sat = in_proportion(insured_sat, insured.to_sat_per_kwu(), rates.insured.sat_per_kwu);
             let held_sat = wallet.can_pay(insured).to_sat();
             let ceiling = match held_sat.checked_div(IF_DIVIDED * insured_sat) {
                 None => Ceiling::NONE,

@@ -190,10 +190,14 @@ impl Stake {
         if bare + self.later_fees(going_rate) <= self.contested_value() { bare } else { Amount::ZERO }
     }
 
-    /// The same once its fee coins are known. A commitment keeps to its HTLCs' budget.
+    /// The same once its fee coins are known. A commitment keeps to its HTLCs' budget, or to half of our balance.
     pub fn with_its_coins(&self, going_rate: FeeRate, weight: Weight) -> Amount {
         let fee = self.if_gainful(going_rate, weight);
-        if self.stage == Stage::Commitment { fee.min(self.spendable(WHOLE, going_rate)) } else { fee }
+        if self.stage != Stage::Commitment {
+            return fee;
+        }
+        let for_balance = Some(just_above(going_rate, weight)).filter(|fee| *fee <= self.balance / 2);
+        fee.min(self.spendable(WHOLE, going_rate)).max(for_balance.unwrap_or_default())
     }
 
     /// The most that it pays beyond the going rate, to replace a rival or after blocks have passed it over.

@@ -82,7 +82,13 @@ impl Engine {
         } else {
             in_proportion(supply_sat, kept_sat, held_sat.max(1))
         };
-        Insurance { sat, of_worth_sat: held_sat, is_partial: kept_sat < need_sat, is_due: is_unseen }
+        Insurance {
+            sat,
+            worth_sat: kept_sat,
+            of_worth_sat: held_sat,
+            is_partial: kept_sat < need_sat,
+            is_due: is_unseen,
+        }
     }
 
     /// An outage may come before the split confirms. So while channels outnumber coins, it backs only one channel's HTLC.

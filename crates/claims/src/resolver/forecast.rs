@@ -42,7 +42,7 @@ pub(crate) struct Forecast {
     pub charges: Charges,
     pub ledger: Ledger,
     is_ledger_outdated: bool,
-    own_payments: OwnPayments,
+    pub own_payments: OwnPayments,
     own_payments_until: Time,
     pub rush: Option<Rush>,
     /// The coins that the HTLCs lacked when the last round ended.
@@ -71,7 +71,9 @@ impl Engine {
     pub(crate) fn advance_forecast(&mut self, market: &Market) {
         let (forecast, going) = (&mut self.forecast, prices_at(market.planning_rate()));
         let least = market.block_took.map_or(going, prices_at).min(going);
-        if forecast.exposure.set_rates(Rates { going, least, insured: forecast.mass_close.insured(going) }) {
+        let [insured, in_a_calm] = [going, Prices::default()].map(|going| forecast.mass_close.insured(going));
+        if forecast.exposure.set_rates(Rates { going, least, insured, surely_insured: in_a_calm.max(going) })
+        {
             forecast.is_ledger_outdated = true;
             forecast.cover.report_at_once();
         }
@@ -202,8 +204,8 @@ impl Engine {
                 _ => None,
             })
         });
-        let Forecast { exposure, mass_close, own_payments, own_payments_until, .. } = &mut self.forecast;
-        *own_payments = OwnPayments::find(exposure, on_chain, mass_close.insured(Prices::default()));
+        let Forecast { exposure, own_payments, own_payments_until, .. } = &mut self.forecast;
+        *own_payments = OwnPayments::find(exposure, on_chain);
         *own_payments_until = self.now + OWN_PAYMENTS_LAST_PER_HTLC * exposure.sums().htlcs as u32;
     }
 

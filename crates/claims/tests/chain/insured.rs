@@ -424,6 +424,75 @@ fn a_blind_claim_is_in_its_last_block_beside_ordered_closes() {
 }
 
 #[test]
+fn what_is_kept_for_blind_claims_pays_for_small_coins_too() {
+    for (seed, more) in [(7_000_054, &[Twist::Closes][..]), (7_001_044, &[Twist::Closes, Twist::Unguided])] {
+        let (worthwhile, lost) = Siege::blind_and(seed, more).play();
+        assert!(worthwhile > 0 && lost.is_empty(), "{seed}: {lost:?} of {worthwhile}");
+    }
+}
+
+#[test]
+fn a_blind_claim_takes_coins_that_are_worthless_at_its_bid() {
+    let scenes =
+        [(10_000, 1_000_000, [5, 5], 0), (5_000, 120_000, [2, 40], 100), (19_000, 1_000_000, [5, 190], 0)];
+    let wins = scenes.map(|(coin_sat, sat, [calm, sat_vb], estimate_lag)| {
+        let mut world = world_at(calm, &[coin_sat; 400]);
+        let nodes = NodeSettings { block_stats: false, estimate_lag, ..NodeSettings::default() };
+        replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+        world.mine(3);
+        let debts = Debts::new(&mut world, 1, sat, 22);
+        world.wait(2_000);
+        (0..18).filter(|_| estimate_lag == 0).for_each(|_| drop(world.chain.mine()));
+        world.set_fees(sat_vb, 1);
+        world.wait(12_000);
+        debts.won(&mut world) == 1 && world.fees_and_anchors().0 < sat.max(200_000) * 3 / 4
+    });
+    assert_eq!(wins, [true; 3]);
+}
+
+#[test]
+fn a_blind_wallet_far_under_its_insurance_is_not_spent_on_the_first_claims() {
+    let mut world = world_at(2, &[50_000; 10]);
+    let nodes = NodeSettings { block_stats: false, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    let debts = Debts::new(&mut world, 10, 500_000, 25);
+    world.wait(2_000);
+    (0..22).for_each(|_| drop(world.chain.mine()));
+    world.wait(15_000);
+    assert_eq!(debts.won(&mut world), 10);
+}
+
+/// The insured rate has risen with the estimates, and the wallet has not.
+#[test]
+fn blind_claims_bid_no_more_than_a_wallet_that_was_filled_in_a_calm_can_pay() {
+    let mut world = world_at(2, &[250_000; 12]).without_padding();
+    world.promise_closes(0);
+    let nodes = NodeSettings { block_stats: false, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    let ids = world.open_many(10);
+    world.await_split();
+    let (expiry, mut htlcs) = (world.height() + 25, BTreeMap::<_, Vec<_>>::new());
+    for (payment, id) in (0..).zip(ids.iter().cycle()) {
+        let (htlc, own) = (world.htlc(Received, payment, 300_000, 25), htlcs.entry(*id).or_default());
+        world.wait(1_500);
+        if cause(world.run(Operation::MaySettle(vec![htlc]))).is_some() {
+            break;
+        }
+        own.push(htlc);
+        world.carry(*id, own).unwrap();
+        world.save_preimages(*id, [payment]);
+    }
+    world.set_fees(199, 1);
+    (0..23).for_each(|_| drop(world.chain.mine()));
+    world.wait(15_000);
+    world.mine_slowly_to(expiry);
+    assert!(htlcs.values().flatten().count() >= 20);
+    for (id, own) in htlcs {
+        assert_eq!(won(&mut world, id, 300_000, expiry), own.len());
+    }
+}
+
+#[test]
 fn closes_with_no_rate_to_go_by_leave_enough_for_the_last_htlc() {
     for seed in [905_074, 905_137] {
         let (worthwhile, lost) =

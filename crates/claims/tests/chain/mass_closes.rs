@@ -48,3 +48,12 @@ fn only_closes_that_change_cannot_serve_in_time_ask_for_coins() {
         assert_eq!([late > 0, world.has_alarm(WAITING)], [is_short; 2], "{closes} at {sat_vb}");
     }
 }
+
+#[test]
+fn an_ordered_close_pays_for_the_inputs_of_small_coins_out_of_our_balance() {
+    for sat_vb in [100, 110] {
+        let mut world = world_at(2, &[10_000; 200]);
+        let id = world.open();
+        assert_eq!(close_at(&mut world, &[id], sat_vb, 6), 0, "{sat_vb}");
+    }
+}

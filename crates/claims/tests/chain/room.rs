@@ -22,6 +22,8 @@ fn is_forwarded(world: &mut World, payment: u32, sat: u64) -> bool {
 fn the_recommended_wallet_admits_the_forwards_that_init_names() {
     let reserve = Reserve::recommended(50);
     let mut world = world_at(2, &vec![reserve.coin_sat; reserve.coins]);
+    world.open_limited_to(50);
+    world.wait(2_000);
     let admitted = (0..40).take_while(|payment| is_forwarded(&mut world, *payment, 3_000_000)).count() as u64;
     let named = reserve.least_forwards(MassClose::default(), 50);
     assert!((named..2 * named).contains(&admitted), "{admitted} for {named}");

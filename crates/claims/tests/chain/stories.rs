@@ -89,9 +89,10 @@ fn htlc_claims_are_told_on_either_sides_commitment() {
 
 #[test]
 fn the_change_of_an_earlier_claim_is_not_told_as_claimed() {
-    let mut world = World::with_wallet(&[700_000]);
+    let mut world = World::with_wallet(&[70_000]);
+    world.mine(3);
     let id = world.open();
-    // A claim by preimage may hold the only coin, which a timeout would have had split.
+    // The only coin is too small to be split.
     world
         .carry(
             id,

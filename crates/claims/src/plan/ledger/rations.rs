@@ -216,8 +216,14 @@ impl<'a> Account<'a> {
 }
 
 impl Accounts<'_> {
-    /// Gives these `prices` to the HTLCs that have a reservation and are `meant`, the largest first, while `sat` lasts.
-    pub fn raise(&mut self, prices: Prices, mut sat: u64, meant: impl Fn(NodeId, &Obligation) -> bool) {
+    /// Raises the HTLCs that have a reservation and are `meant` to each of `steps` in turn, the largest first, while `sat`
+    /// lasts. Returns what is left if that is too little for the first step.
+    pub fn raise(
+        &mut self,
+        steps: [Prices; 3],
+        mut sat: u64,
+        meant: impl Fn(NodeId, &Obligation) -> bool,
+    ) -> u64 {
         let mut places = Vec::new();
         for (number, (id, account)) in self.0.iter().enumerate().take_while(|_| sat > 0) {
             let htlcs = account.htlcs.iter().enumerate();
@@ -225,7 +231,13 @@ impl Accounts<'_> {
             places.extend(htlcs.map(|(place, (htlc, _))| (Reverse(htlc.sat), number, place)));
         }
         places.sort_unstable();
-        places.into_iter().for_each(|(_, number, place)| self.0[number].1.raise(place, prices, &mut sat));
+        for prices in steps {
+            places.iter().for_each(|&(_, number, place)| self.0[number].1.raise(place, prices, &mut sat));
+            if places.iter().any(|&(_, number, place)| self.0[number].1.htlcs[place].1 < Some(steps[0])) {
+                return sat;
+            }
+        }
+        0
     }
 
     pub fn into_reservations(self) -> BTreeMap<ChannelName, Reservation> {
