@@ -61,7 +61,7 @@ The order was that no promise gets weaker. Someone who had not built it attacked
 | The copy displaced all that such a start had logged, but for facts. The store forgot an incarnation that it had told its peers, and that it was doubted. So it could be trusted at once again, with an exclusion that it had ended. No loss was built from that | The copy goes before those frames, and they stay. It is not taken if both change one record in ways whose order matters |
 | A checkpoint at that start's first frame had a sound store exposed, which `attest` cannot lift. One is due whenever the power went during the last | An unwitnessed store makes no checkpoint before it rejoins, unless damage or a full disk calls for one, or it [has copied a whole interval](bugs/unwitnessed-store-stops-copying.md) |
 
-We took a lost store for idle, and real disks that were mounted late twice showed otherwise, with three or four stores left needing `attest`. It settles its tails as the writer sends receipts again, and it copies from its peers. A receipt names no tail in the log, so it is dropped, like one that was never flushed. A peer's record merges with any other, so such a store logs it in full, and it stays.
+We took a lost store for idle, and real disks that were mounted late twice showed otherwise, with three or four stores left needing `attest`. It settles its tails as the writer sends receipts again, and it copies from its peers. A receipt names no tail in the log, so it is dropped, like one that was never flushed, but [its rows stay](bugs/late-copy-drops-history.md). A peer's record merges with any other, and stays.
 
 **What remains costs time only.** The power goes with the witness ahead, and the next start cannot reach it. That start begins to rejoin, or drops a tail that the copy changes, or both change the replica's own record. The store is then unwitnessed, where it used to be whole once the witness was back. It holds all that it answered for, and rejoins from trusted peers, or takes `attest` in a blackout. Taking the copy after a rejoin has begun would be wrong, since the store may have told a peer that it has no such tail.
 

@@ -3,11 +3,15 @@
 //! A freeze names the channel's state several times over, and a state can take 200 KB. So a state that the
 //! channel's record already holds is logged as its digest, and a freeze takes as little log for any channel.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    mem::{Discriminant, discriminant},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use channel::{ChannelState, Digest};
-use quorum::{Change, Channel, Chosen, Seal, Stamp, Tail};
+use channel::{ChannelName, ChannelState, Digest, NodeId};
+use quorum::{Change, Channel, Chosen, Seal, Stamp, Tail, ValueName};
 
 use crate::{
     durable_witness::{Anchor, WitnessId},
@@ -124,17 +128,36 @@ pub(crate) fn abridge<'a>(
     (left_out != LeftOut::default()).then_some((left_out, change))
 }
 
+/// What a change is made to. The order of two changes matters only if that is the same.
+#[derive(PartialEq)]
+enum Subject {
+    Channel(ChannelName),
+    Value(ValueName),
+    Node(NodeId),
+    /// What a replica has only one of.
+    Single(Discriminant<Change>),
+}
+
+fn subject(change: &Change) -> Subject {
+    match change {
+        Change::PutValue(value) | Change::CopyValue(value) => Subject::Value(value.id),
+        Change::ForgetValue(value) | Change::DamagedValue(value) => Subject::Value(value.id),
+        Change::Promises(node, _) => Subject::Node(*node),
+        _ => change.channel().map_or(Subject::Single(discriminant(change)), Subject::Channel),
+    }
+}
+
+pub(crate) fn shares_subject(change: &Change, others: &[Entry]) -> bool {
+    others.iter().any(|other| subject(&other.change) == subject(change))
+}
+
+impl From<Change> for Entry {
+    fn from(change: Change) -> Self {
+        Self { change, left_out: None }
+    }
+}
+
 impl Entry {
-    pub fn is_abridged(&self) -> bool {
-        self.left_out.is_some()
-    }
-
-    /// Whether one of them is to the same channel, or both are to the replica's own record, or both to neither.
-    pub fn shares_subject_with(&self, others: &[Self]) -> bool {
-        let subject = |entry: &Self| (entry.change.channel(), matches!(entry.change, Change::Meta(_)));
-        others.iter().any(|other| subject(other) == subject(self))
-    }
-
     /// The change as it was made. `None` if `held` lacks what was left out.
     pub fn in_full(self, held: Option<&Channel>) -> Option<Change> {
         let Self { mut change, left_out } = self;

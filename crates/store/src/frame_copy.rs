@@ -9,11 +9,11 @@ use quorum::{Change, Incarnation};
 use crate::{
     Result,
     durable_witness::Anchor,
-    entry::{self, Entry, LATE_COPY, Named},
+    entry::{self, Entry, LATE_COPY, Named, shares_subject},
     frame::Link,
     identity::Salt,
     sealed::encode,
-    trail::{Trail, undecodable},
+    trail::{Frame, Trail, undecodable},
 };
 
 /// The witness's disk holds no secret: the key is in the store.
@@ -64,23 +64,23 @@ impl FrameCopy {
         // A start that could not reach the witness has written other frames there, and may have told what they hold.
         let copied = entry::decode_all(&self.payload, &mut Named::default());
         let copied = copied.map_err(|cause| undecodable(link.number, &cause))?;
-        let later = trail.frames.iter().filter(|(number, _)| *number >= link.number);
-        let mut later = later.flat_map(|(_, entries)| entries);
-        if known.id != self.anchor.id || !later.all(|entry| self.may_precede(&copied, entry)) {
+        let later = trail.frames.iter().filter(|frame| frame.number >= link.number);
+        let mut later = later.flat_map(Frame::changes);
+        if known.id != self.anchor.id || !later.all(|change| self.may_precede(&copied, change)) {
             return Ok(());
         }
         trail.extend(&[&encode(&(LATE_COPY, link))[..], &self.payload].concat(), salt, segment_len)
     }
 
     /// Whether a change that was made without the `copied` ones means the same after them, or can be spared.
-    fn may_precede(&self, copied: &[Entry], later: &Entry) -> bool {
-        match later.change {
+    fn may_precede(&self, copied: &[Entry], later: &Change) -> bool {
+        match later {
             // These add to whatever record they find.
-            Change::Facts { .. } | Change::FirstBids { .. } => true,
-            Change::Merge { .. } if !later.is_abridged() => true,
+            Change::Facts { .. } | Change::FirstBids { .. } | Change::Merge { .. } => true,
+            Change::CopyValue(_) | Change::Gap(_) => true,
             // It may have voted since, beside another witness.
             Change::Meta(meta) if meta.admitted != self.admitted || meta.blank => false,
-            _ => !later.change.needs_flush() || !later.shares_subject_with(copied),
+            _ => !later.needs_flush() || !shares_subject(later, copied),
         }
     }
 }

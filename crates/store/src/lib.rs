@@ -26,6 +26,7 @@ mod missing;
 mod parallel;
 mod reclaim;
 mod recovery;
+mod replay;
 mod rows;
 mod scrub;
 mod sealed;

@@ -4,24 +4,23 @@
 
 use std::sync::Arc;
 
-use quorum::{Change, Condition, Damage, Extent, Image, Meta, RecordId, Setback, Write};
+use quorum::{Change, Condition, Damage, Extent, Image, Meta, RecordId, Setback};
 
 use crate::{
     Error, HistoryReader, Owner, Result, Sizes, Store, Upkeep,
     backlog::Backlog,
-    checkpoint::{self, Checkpoint, InDoubt, Loaded, Tables},
+    checkpoint::{self, Checkpoint, Loaded, Tables},
     durable_witness::{Anchor, DurableWitness, Found, UnreachedWitness, Verdict},
-    entry::Entry,
     error::damaged,
     frame::{HEADER_LEN, Link},
     frame_copy::FrameCopy,
-    holdings::Holdings,
     identity::{self, Salt},
     log::{Log, Position, write_frame},
     medium::{Disk, Patience, Table, TableKind, WitnessFolder, WitnessMemory},
     parallel,
+    replay::replay,
     stored_history::StoredHistory,
-    trail::{Trail, undecodable},
+    trail::{Frame, Trail},
     values::Values,
     witness::{Testimony, Witness, name_of},
     witnesses::{AfterReboot, Naming, Standing, Witnesses},
@@ -171,10 +170,9 @@ fn refuse_an_open_setback(disk: &dyn Disk, salt: &Salt) -> Result<()> {
             Err(Error::Damaged(_)) => return Ok(()),
             head => head?,
         };
-    let entries =
-        Trail::follow(disk, salt, position, |_| true)?.frames.into_iter().flat_map(|(_, entries)| entries);
-    let last =
-        entries.fold(meta, |last, entry| if let Change::Meta(meta) = entry.change { meta } else { last });
+    let frames = Trail::follow(disk, salt, position, |_| true)?.frames;
+    let changes = frames.iter().flat_map(Frame::changes);
+    let last = changes.fold(meta, |last, change| if let Change::Meta(meta) = change { *meta } else { last });
     if last.setback == Setback::Open { Err(Error::OpenSetback) } else { Ok(()) }
 }
 
@@ -269,14 +267,12 @@ pub(crate) fn read(disk: &Arc<dyn Disk>, salt: Salt) -> Result<(Image, HistoryRe
 /// The same with no history, which opening may rearrange.
 pub(crate) fn read_records(disk: &Arc<dyn Disk>, salt: Salt) -> Result<(Image, Values, Option<String>)> {
     let follow = |start| Trail::follow(&**disk, &salt, start, |_: &Trail| false);
-    let ((Loaded { mut image, in_doubt, values, .. }, mut trail), damage) =
+    let ((Loaded { mut image, in_doubt, values, .. }, trail), damage) =
         read_checkpoint_and_log(&**disk, &*disk.open_table(TableKind::Records)?, follow)?;
-    let (mut holdings, values) = (Holdings::of(&image), Values::open(disk.clone(), values)?);
-    for entry in take_entries(&mut trail) {
-        let write = replay(&mut image, &holdings, &in_doubt, entry)?;
-        write.channel.into_iter().for_each(|it| holdings.put_channel(it));
-        write.value.into_iter().for_each(|it| values.add(it));
-    }
+    let values = Values::open(disk.clone(), values)?;
+    replay(&mut image, &in_doubt, trail.frames, &mut |write| {
+        write.value.into_iter().for_each(|it| values.add(it))
+    })?;
     Ok((image, values, damage.or(trail.damage)))
 }
 
@@ -297,30 +293,6 @@ fn read_checkpoint_and_log(
     let loaded = checkpoint::salvage(records)?;
     let trail = if loaded.head_is_newest { follow(loaded.position)? } else { Trail::at(loaded.position) };
     Ok(((loaded, trail), Some(what)))
-}
-
-/// Each with its frame's number.
-fn take_entries(trail: &mut Trail) -> impl Iterator<Item = (u64, Entry)> + use<> {
-    let frames = std::mem::take(&mut trail.frames).into_iter();
-    frames.flat_map(|(number, entries)| entries.into_iter().map(move |entry| (number, entry)))
-}
-
-fn replay(
-    image: &mut Image,
-    holdings: &Holdings,
-    in_doubt: &InDoubt,
-    (number, entry): (u64, Entry),
-) -> Result<Write> {
-    // A change means something only on the record that it was made to. It still counts as a vote, or the slot's mark
-    // would expose the whole store.
-    if entry.change.channel().is_some_and(|id| in_doubt.holds(id)) {
-        image.meta.follow(&entry.change);
-        return Ok(image.apply(Change::Meta(image.meta)));
-    }
-    let held = entry.change.channel().and_then(|id| holdings.channel(id));
-    let change =
-        entry.in_full(held).ok_or_else(|| undecodable(number, &"it names a state that is not held"))?;
-    image.replay(change).map_err(|cause| undecodable(number, &cause))
 }
 
 /// Fails as damaged only if nothing can be kept.
@@ -365,9 +337,7 @@ fn recover(
     let history = Arc::new(history);
     let reader = HistoryReader::new(history.clone(), Values::open(disk.clone(), values)?);
     let mut backlog = Backlog::new(&image, trail.bytes, reader);
-    for entry in take_entries(&mut trail) {
-        backlog.add(replay(&mut image, &backlog.holdings, &in_doubt, entry)?);
-    }
+    replay(&mut image, &in_doubt, std::mem::take(&mut trail.frames), &mut |write| backlog.add(write))?;
     Ok(Recovered {
         salt,
         image,

@@ -119,10 +119,8 @@ impl Store {
             if is_turned_away_by_lag(&write.change) && std::mem::take(&mut is_overdue) {
                 self.upkeep.run(Chore::Checkpoint)?;
             }
-            // A late copy could take away the states that were left out.
-            let may_abridge = || !self.awaits_late_copy() || self.upkeep.is_full();
             let logged = self.log.unflushed_bytes();
-            let held = || self.backlog.holdings.channel(write.change.channel()?).filter(|_| may_abridge());
+            let held = || self.backlog.holdings.channel(write.change.channel()?);
             match abridge(&write.change, held) {
                 Some(abridged) => self.log.push(&(ABRIDGED_CHANGE, abridged)),
                 None if matches!(write.change, Change::Tokens(_)) => {}

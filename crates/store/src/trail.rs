@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use quorum::Change;
+
 use crate::{
     Error, Result,
     entry::{self, Entry},
@@ -17,8 +19,8 @@ use crate::{
 pub(crate) struct Trail {
     /// The checkpoint's frame, and each one after it.
     pub chain: Vec<Link>,
-    /// What each of the later ones holds, by its number.
-    pub frames: Vec<(u64, Vec<Entry>)>,
+    /// The later ones.
+    pub frames: Vec<Frame>,
     /// The last durable witness that they name.
     pub named: entry::Named,
     pub bytes: u64,
@@ -33,6 +35,21 @@ pub(crate) struct Trail {
     pub damage: Option<String>,
     /// An unreadable sector lies where one more frame would.
     pub may_go_on: bool,
+}
+
+pub(crate) struct Frame {
+    pub number: u64,
+    pub entries: Vec<Entry>,
+    /// If this is a late copy, the frames that were written in its place and since.
+    pub overtaken: Vec<Frame>,
+}
+
+impl Frame {
+    /// In the order in which they count.
+    pub fn changes(&self) -> Vec<&Change> {
+        let own = self.entries.iter().map(|entry| &entry.change);
+        own.chain(self.overtaken.iter().flat_map(Self::changes)).collect()
+    }
 }
 
 pub(crate) fn undecodable(frame: u64, cause: &dyn Display) -> Error {
@@ -114,17 +131,14 @@ impl Trail {
 
     fn add(&mut self, link: Link, payload: &[u8], len: usize) -> Result<()> {
         let late_copy = self.named.late_copy;
-        let mut entries =
+        let entries =
             entry::decode_all(payload, &mut self.named).map_err(|cause| undecodable(link.number, &cause))?;
-        if let Some(first) = self.named.late_copy.filter(|now| Some(*now) != late_copy) {
-            let later = self.frames.extract_if(.., |(number, _)| *number >= first.number);
-            let later = later.flat_map(|(_, entries)| entries);
-            // A receipt or a verdict names no tail, and the copy may have brought another. Both are learned again.
-            let kept = later.filter(|it| it.change.needs_flush() || !it.shares_subject_with(&entries));
-            entries.extend(Vec::from_iter(kept));
-        }
+        let overtaken = match self.named.late_copy.filter(|now| Some(*now) != late_copy) {
+            Some(first) => self.frames.extract_if(.., |frame| frame.number >= first.number).collect(),
+            None => Vec::new(),
+        };
         self.chain.push(link);
-        self.frames.push((link.number, entries));
+        self.frames.push(Frame { number: link.number, entries, overtaken });
         self.bytes += len as u64;
         Ok(())
     }

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use channel::{ChannelName, Preimage};
-use quorum::{Change, Condition, Fact, Meta, Token, Tokens};
+use channel::{ChannelName, NodeId, Preimage};
+use quorum::{Change, Condition, Epoch, Fact, Meta, Promises, Token, Tokens};
 use quorumwatch_store::{
     AfterReboot, Chore, Lag, Store, open,
     sim::{Failure, Machine},
@@ -14,6 +14,7 @@ use crate::{
     files::{Folders, copy_folder, files_in},
     model::Model,
     traffic,
+    values::value,
     witness::{save, trusted_replica},
 };
 
@@ -331,4 +332,85 @@ fn real_files_give_the_copy_back_and_show_nothing_of_it() {
     fs::remove_dir_all(&config.witness).unwrap();
     let opened = open(config).unwrap();
     assert_eq!((opened.took_copy, opened.condition, opened.image), (true, Condition::Unproven, model.image));
+}
+
+/// The power has gone with a tail in the log, and a preimage of its channel in the witness alone.
+fn tail_and_then_witness_ahead(id: ChannelName) -> (Machine, Model) {
+    let (machine, mut store, mut model) = trusted_replica(1);
+    let tail = traffic::accept(&model.image, id);
+    flush(&mut store, &mut model, tail);
+    let before = machine.snapshot();
+    flush(&mut store, &mut model, facts(1, 9, 1));
+    machine.restore(&before);
+    machine.power_loss();
+    machine.set_witness_device_fails(true);
+    (machine, model)
+}
+
+#[test]
+fn a_receipt_that_a_late_copy_drops_leaves_its_history() {
+    let id = ChannelName::of_first_node(1);
+    let (machine, mut expected) = tail_and_then_witness_ahead(id);
+    let (mut store, mut model) = start(&machine);
+    flush(&mut store, &mut model, Change::Settle(id));
+    expected.apply(Change::Settle(id));
+    // The store has the rows up to this record, so no peer sends them.
+    let copied = Change::Merge { record: expected.image.channels[&id].clone(), history: Vec::new() };
+    flush(&mut store, &mut model, copied);
+    machine.set_witness_device_fails(false);
+    for _ in 0..2 {
+        assert_whole(&machine, &expected);
+    }
+}
+
+#[test]
+fn a_peers_record_that_a_full_disk_has_abridged_keeps_no_late_copy_out() {
+    let id = ChannelName::of_first_node(1);
+    let (machine, mut expected) = tail_and_then_witness_ahead(id);
+    let (mut store, mut model) = start(&machine);
+    machine.set_shows_no_space(true);
+    store.tend().unwrap();
+    assert!(store.upkeep().status().0.is_full);
+    let copied = Change::Merge { record: model.image.channels[&id].clone(), history: Vec::new() };
+    expected.apply(copied.clone());
+    flush(&mut store, &mut model, copied);
+    machine.set_shows_no_space(false);
+    machine.set_witness_device_fails(false);
+    assert_whole(&machine, &expected);
+}
+
+/// Whether the store takes a late copy of `copied` once it has logged `later` without it.
+fn takes_late_copy(copied: Change, later: Change) -> bool {
+    let (machine, mut store, mut expected) = trusted_replica(1);
+    let before = machine.snapshot();
+    flush(&mut store, &mut expected, copied);
+    machine.restore(&before);
+    machine.power_loss();
+    machine.set_witness_device_fails(true);
+    let (mut store, mut model) = start(&machine);
+    flush(&mut store, &mut model, later.clone());
+    machine.set_witness_device_fails(false);
+    let opened = machine.open().unwrap();
+    expected.apply(later);
+    assert_eq!(opened.image, if opened.took_copy { expected.image } else { model.image });
+    opened.took_copy
+}
+
+#[test]
+fn a_peers_value_keeps_no_late_copy_out_and_the_later_stamp_stands() {
+    for (id, attempt) in [(1, 1), (1, 2), (1, 3), (2, 1)] {
+        let (put, copied) = (value(1, 2, &[2]), value(id, attempt, &[attempt as u8]));
+        assert!(takes_late_copy(Change::PutValue(put), Change::CopyValue(copied)));
+    }
+}
+
+#[test]
+fn only_the_same_nodes_promises_keep_a_late_copy_of_promises_out() {
+    let promises = |node, counter| {
+        let epoch = Epoch { counter, random: 0 };
+        Change::Promises(NodeId(node), Promises { promised: epoch, announced: epoch })
+    };
+    assert!(!takes_late_copy(promises(1, 3), promises(1, 2)));
+    assert!(takes_late_copy(promises(1, 3), promises(2, 2)));
+    assert!(takes_late_copy(Change::PutValue(value(1, 2, &[2])), promises(2, 2)));
 }
