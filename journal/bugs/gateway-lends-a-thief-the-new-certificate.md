@@ -9,4 +9,4 @@
 
 **Cause.** The gateway dialled the replicas with the new file at once, but looked at its callers' certificates only every 5 s. The earlier test restarted the gateway.
 
-**Fix.** The gateway hangs up on an earlier series as soon as any handshake of its process takes up the new file, which is before that handshake has sent a byte. That alone failed one run in ten: a writer takes calls for half a second after its links close, and one of those went out on the new links. So a process also dials nobody for 3 s after its series changes, by when its writer has given those calls up.
+**Fix.** The gateway hangs up on an earlier series as soon as any handshake of its process takes up the new file, which is before that handshake has sent a byte. That alone failed one run in ten: a writer takes calls for half a second after its links close, and one of those went out on the new links. So a process also dials nobody after its series changes, [until those calls have ended](stalled-gateway-passes-a-thiefs-close.md).

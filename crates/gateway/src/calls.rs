@@ -21,6 +21,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use tonic::{Status, body::Body, service::Routes};
+use wire::CallerPass;
 
 use crate::{
     MAX_REQUEST_BYTES,
@@ -68,6 +69,8 @@ pub(crate) struct Caller {
     streams: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     last_saved: Mutex<Option<Instant>>,
+    /// Each call keeps its caller, and so this, until the writer is done with it.
+    _pass: CallerPass,
 }
 
 /// All that one call holds. A handler finds it among the request's extensions.
@@ -94,9 +97,9 @@ impl Pool {
 }
 
 impl Caller {
-    pub fn new(pool: Pool) -> Self {
+    pub fn new(pool: Pool, _pass: CallerPass) -> Self {
         let [bytes, streams, subscriptions] = [OWN_BYTES, MAX_STREAMS, MAX_OWN_SUBSCRIPTIONS].map(permits);
-        Self { pool, bytes, streams, subscriptions, last_saved: Mutex::default() }
+        Self { pool, bytes, streams, subscriptions, last_saved: Mutex::default(), _pass }
     }
 
     pub fn last_saved(&self) -> Option<Instant> {

@@ -82,8 +82,6 @@ pub(crate) async fn serve(
 
 impl Door {
     async fn serve(&self, socket: TcpStream, from: SocketAddr, newcomer: Newcomer) -> Result<(), LinkError> {
-        // Before the handshake, whose last bytes may be held up along with the requests behind them.
-        let caller = Arc::new(Caller::new(self.pool.clone()));
         let handshake = timeout(HANDSHAKE_LIMIT, self.credentials.accept_tls(socket, b"h2", &newcomer));
         let shaken = handshake.await.map_err(|_| LinkError::Silent)?;
         // A gRPC client that does not trust our certificate hangs up without a word.
@@ -101,6 +99,7 @@ impl Door {
         if let Some(objection) = self.credentials.objection_to(certificate.clone()).await {
             return Err(objection.into());
         }
+        let caller = Arc::new(Caller::new(self.pool.clone(), self.credentials.pass_for(&peer)?));
         drop(newcomer);
         let unseated = self.seat(caller.clone());
         self.troubles.set_locked_out(false);
@@ -117,7 +116,7 @@ impl Door {
             ended = calls => debug!(%from, ?ended, "its calls ended"),
             _ = unseated => warn!(%from, "dropped a connection: the node has more than {MAX_CONNECTIONS}"),
             objection = distrusted => return Err(objection.into()),
-            // At once, or the new certificate would carry a thief's calls to the replicas until the next check.
+            // At once, since the new certificate waits for this caller to be gone.
             () = self.credentials.has_left(peer.series) => return Err(LinkError::Revoked(peer.member)),
         }
         Ok(())

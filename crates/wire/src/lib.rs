@@ -65,5 +65,5 @@ pub use seats::{MAX_OBSERVERS, Purpose};
 pub use settings::Settings;
 pub use siblings::{SIBLINGS_FILE, make_siblings};
 pub use stranger::claimed_cluster;
-pub use tls::{ALPN, Credentials, WIRE_VERSION};
+pub use tls::{ALPN, CallerPass, Credentials, WIRE_VERSION};
 pub use turns::Rota;

@@ -2,9 +2,10 @@
 
 use std::{
     collections::BTreeMap,
+    mem,
     path::{Path, PathBuf},
-    sync::{Arc, LazyLock},
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    sync::{Arc, LazyLock, Weak},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rustls::{
@@ -33,17 +34,25 @@ const _: () = assert!(ALPN[ALPN.len() - 1] == b'0' + WIRE_VERSION);
 /// The certificates of one renewal end within this of each other.
 const ISSUED_TOGETHER: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// A writer gives its calls up half a second after it has lost the replicas. Those that a revoked caller left with a
-/// gateway must not go out under the new certificate.
-const PAUSE_BETWEEN_SERIES: Duration = Duration::from_secs(3);
-
 /// By bundle, what this process last took up for a handshake, whichever part of it made that one.
 static IN_USE: LazyLock<watch::Sender<BTreeMap<PathBuf, InUse>>> = LazyLock::new(Default::default);
 
+#[derive(Default)]
 struct InUse {
     series: u64,
-    dials_from: Instant,
+    /// A gateway's callers, each with its certificate's series.
+    callers: Vec<Weak<u64>>,
 }
+
+impl InUse {
+    fn serves_the_revoked(&self) -> bool {
+        self.callers.iter().filter_map(Weak::upgrade).any(|series| *series < self.series)
+    }
+}
+
+/// A gateway holds it until a caller's last call has ended. Meanwhile the process dials no replica with a certificate
+/// that revokes the caller's, so none of those calls can go out under it.
+pub struct CallerPass(#[expect(dead_code, reason = "only its drop counts")] Arc<u64>);
 
 /// A member's key and trusted authorities. Each handshake reads the files afresh, so renewed certificates
 /// need no restart.
@@ -76,7 +85,7 @@ impl Credentials {
     pub async fn client_config(&self) -> Result<ClientConfig, ConfigError> {
         let member = self.member;
         let config = self.read(move |bundle| client_config(bundle, member)).await?;
-        if IN_USE.borrow().get(&self.bundle).is_some_and(|it| Instant::now() < it.dials_from) {
+        if IN_USE.borrow().get(&self.bundle).is_some_and(InUse::serves_the_revoked) {
             let cause = "it is new, and is used once the calls from before the revocation have ended";
             return Err(ConfigError::new(&self.bundle.join(IDENTITY_FILE), cause));
         }
@@ -131,6 +140,19 @@ impl Credentials {
             Ok(verifier(bundle)?.verify_client_cert(&certificate, &[], Clock::of(bundle)?.0))
         };
         self.read(verify).await.ok()?.err()
+    }
+
+    /// Refuses a caller whose certificate this process has already revoked by a handshake.
+    pub fn pass_for(&self, caller: &Identity) -> Result<CallerPass, LinkError> {
+        let (pass, mut is_current) = (Arc::new(caller.series), false);
+        IN_USE.send_if_modified(|all| {
+            let in_use = all.entry(self.bundle.clone()).or_default();
+            is_current = caller.series >= in_use.series;
+            in_use.callers.retain(|caller| caller.strong_count() > 0);
+            in_use.callers.push(Arc::downgrade(&pass));
+            false
+        });
+        is_current.then_some(CallerPass(pass)).ok_or(LinkError::Revoked(caller.member))
     }
 
     /// Returns once this process begins a handshake with a certificate that revokes those of `series`.
@@ -229,12 +251,6 @@ fn own_key(bundle: &Path, member: Member) -> Result<Arc<SingleCertAndKey>, Confi
 
 fn take_up(bundle: &Path, series: u64) {
     IN_USE.send_if_modified(|all| {
-        let pause = match all.get(bundle) {
-            Some(earlier) if earlier.series == series => return false,
-            Some(_) => PAUSE_BETWEEN_SERIES,
-            None => Duration::ZERO,
-        };
-        all.insert(bundle.to_owned(), InUse { series, dials_from: Instant::now() + pause });
-        true
+        mem::replace(&mut all.entry(bundle.to_owned()).or_default().series, series) != series
     });
 }

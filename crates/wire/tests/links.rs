@@ -318,3 +318,19 @@ async fn sockets_that_say_nothing_are_pushed_out_and_keep_nobody_waiting() {
     // Had the caller waited for places to time out, this one would be closed too.
     assert_eq!(idle[200].try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
+
+#[tokio::test]
+async fn a_new_certificate_is_used_only_once_the_callers_that_it_revokes_are_gone() {
+    let dir = provisioned();
+    let (bundle, address) = (dir.path().join("node"), echo_server(&dir.path().join("replica0")).await);
+    let (node, stolen) = (Credentials::load(&bundle).unwrap(), Identity::load(&bundle).unwrap());
+    let thief = node.pass_for(&stolen).unwrap();
+    dial(&bundle, 0, &address).await.unwrap();
+
+    revoke_certificates(dir.path(), Member::Node).unwrap();
+    let _rightful = node.pass_for(&Identity::load(&bundle).unwrap()).unwrap();
+    assert!(matches!(dial(&bundle, 0, &address).await, Err(LinkError::Config(_))));
+    assert!(matches!(node.pass_for(&stolen), Err(LinkError::Revoked(_))));
+    drop(thief);
+    dial(&bundle, 0, &address).await.unwrap();
+}
