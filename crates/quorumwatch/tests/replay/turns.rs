@@ -1,4 +1,6 @@
 //! Sharing the machine's cores among tests that have deadlines on the clock.
+//!
+//! This holds under `cargo test`. Under nextest each test is a process, so `.config/nextest.toml` must say the same.
 
 use std::sync::{Condvar, Mutex};
 
