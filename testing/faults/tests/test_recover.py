@@ -195,6 +195,23 @@ def test_a_wild_estimate_does_not_burn_the_fee_wallet(cluster: Cluster) -> None:
     ruin.finish()
 
 
+def test_a_split_that_waits_in_the_mempool_is_named_and_a_second_run_fetches_it(cleanup: ExitStack) -> None:
+    cluster = Cluster(cleanup, coins=[1_000_000] * 2)
+    chain = cluster.chain
+    Channel(cluster)
+    [top_up] = chain.deposit([50_000_000], cluster.fee_script)
+    while not within(2, lambda: chain.waiting(top_up)):
+        assert chain.height < 220
+        chain.mine()
+    ruin = Ruin(cluster)
+    ruin.recover("--seed-only")
+    require(ruin.process.wait(PATIENCE) == 1, "it says that all is done")
+    assert "sat of it were in transactions in the mempool" in cluster.log("recover")
+    chain.mine()
+    ruin.recover("--seed-only")
+    ruin.finish()
+
+
 def test_a_channel_whose_funding_is_unconfirmed_is_listed_and_awaited(cluster: Cluster) -> None:
     def fund(sat: int, script: bytes) -> Outpoint:
         funding = cluster.chain.strangers_payment([(sat, script)], 1_000)

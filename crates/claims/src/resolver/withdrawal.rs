@@ -28,6 +28,8 @@ pub struct Withdrawal {
     /// Earlier withdrawals in the mempool that this rate is too low to replace.
     pub waiting: usize,
     pub kept: Vec<FeeCoin>,
+    /// The coins that any other transaction spends, such as a split. Its change is yet to return to the wallet.
+    pub in_use: Vec<FeeCoin>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -99,7 +101,7 @@ impl Withdrawal {
             let is_worthwhile = total(coins) >= fee + signer.sweep_script().minimal_non_dust();
             is_worthwhile.then(|| Payment { fee, coins: coins.to_vec() })
         };
-        let (free, earlier) = sort_out(node, signer, scanned)?;
+        let SortedCoins { free, earlier, in_use } = sort_out(node, signer, scanned)?;
 
         // Each keeps its coins, so that a replacement has to outbid only one transaction.
         let replace = |Payment { fee, coins }: &Payment| {
@@ -122,7 +124,7 @@ impl Withdrawal {
                 None => kept.extend(coins),
             }
         }
-        Ok(Self { rate, payments, replacements, waiting: earlier.len() - replacements, kept })
+        Ok(Self { rate, payments, replacements, waiting: earlier.len() - replacements, kept, in_use })
     }
 }
 
@@ -207,35 +209,44 @@ pub(crate) fn leaving(
     Ok(spent.into_iter().filter(|(txid, _)| withdrawals.contains(txid)).collect())
 }
 
-/// The coins that nothing spends, and the withdrawals that are in the mempool.
-fn sort_out(
-    node: &dyn Node,
-    signer: &Signer,
-    scanned: &[Coin],
-) -> Result<(Vec<FeeCoin>, Vec<Payment>), bitcoind::Error> {
+#[derive(Default)]
+struct SortedCoins {
+    free: Vec<FeeCoin>,
+    /// The withdrawals that are in the mempool.
+    earlier: Vec<Payment>,
+    in_use: Vec<FeeCoin>,
+}
+
+fn sort_out(node: &dyn Node, signer: &Signer, scanned: &[Coin]) -> Result<SortedCoins, bitcoind::Error> {
     let height = node.tip()?.height;
     let scanned = Vec::from_iter(scanned.iter().filter(|coin| coin.is_spendable_at(height)));
     let outpoints: Vec<OutPoint> = scanned.iter().map(|coin| coin.outpoint()).collect();
-    let mut free = Vec::new();
+    let mut sorted = SortedCoins::default();
     // By first input, which no two transactions in a mempool share.
     let mut spends = BTreeMap::new();
     for (coin, spender) in scanned.iter().zip(node.spenders(&outpoints)?) {
         let coin = FeeCoin { value: coin.value, outpoint: coin.outpoint() };
         match spender {
-            None => free.push(coin),
+            None => sorted.free.push(coin),
             Some(Spender { transaction, block: None }) => {
                 let first = transaction.input[0].previous_output;
                 spends.entry(first).or_insert((transaction, Vec::new())).1.push(coin);
             }
+            // Since the scan, which therefore lacks its change.
+            Some(Spender { transaction, .. }) if !is_withdrawal(signer, &transaction) => {
+                sorted.in_use.push(coin)
+            }
             Some(_) => {}
         }
     }
-    let withdrawals = spends.into_values().filter_map(|(transaction, coins)| {
+    for (transaction, coins) in spends.into_values() {
         let is_known = is_withdrawal(signer, &transaction) && coins.len() == transaction.input.len();
-        let fee = total(&coins).checked_sub(transaction.output[0].value)?;
-        is_known.then_some(Payment { fee, coins })
-    });
-    Ok((free, withdrawals.collect()))
+        match total(&coins).checked_sub(transaction.output[0].value).filter(|_| is_known) {
+            Some(fee) => sorted.earlier.push(Payment { fee, coins }),
+            None => sorted.in_use.extend(coins),
+        }
+    }
+    Ok(sorted)
 }
 
 /// A close takes a whole coin, so none counts for more than the usual size. That keeps the number of coins as well

@@ -59,7 +59,8 @@ fn the_coins_of_a_claim_are_neither_withdrawn_nor_counted_as_kept() {
     world.set_fees(50, 1);
     world.close(&ids, 6);
     world.wait(500);
-    let Withdrawal { payments, kept, replacements, .. } = plan(&mut world, 5, 70);
+    let Withdrawal { payments, kept, replacements, in_use, .. } = plan(&mut world, 5, 70);
+    assert_eq!(in_use.len(), 3);
     assert_eq!((payments.len(), payments[0].coins.len(), kept.len(), replacements), (1, 2, 5, 0));
     let mut coins = payments[0].coins.iter().chain(&kept);
     assert!(coins.all(|coin| world.chain.mempool_spender(coin.outpoint).is_none()));

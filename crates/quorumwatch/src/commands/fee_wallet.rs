@@ -183,7 +183,7 @@ pub(super) fn is_confirmed(question: &str) -> std::io::Result<bool> {
 }
 
 pub(super) fn describe(withdrawal: &Withdrawal, address: &Address) -> String {
-    let Withdrawal { rate, payments, replacements, waiting, kept } = withdrawal;
+    let Withdrawal { rate, payments, replacements, waiting, kept, in_use } = withdrawal;
     let total = |coins: &[FeeCoin]| coins.iter().map(|coin| coin.value).sum::<Amount>();
     let sat = |amount: Amount| format!("{} sat", grouped(amount.to_sat()));
     let transactions = |number: usize| count(number as u64, "transaction");
@@ -206,6 +206,9 @@ pub(super) fn describe(withdrawal: &Withdrawal, address: &Address) -> String {
             "Leave     {} in the mempool, which only a higher --feerate replaces",
             transactions(*waiting)
         ));
+    }
+    if !in_use.is_empty() {
+        lines.push(format!("In use    {}, by splits or claims that had not confirmed", sat(total(in_use))));
     }
     lines.push(format!("Keep      {} in {}", sat(total(kept)), count(kept.len() as u64, "coin")));
     lines.join("\n")

@@ -21,7 +21,7 @@ use crate::{
     commands::fee_wallet::{describe, is_confirmed, scan, send},
     operator::Bundle,
     output::{self, say},
-    text::named,
+    text::{grouped, named},
 };
 
 /// There is no hurry, one node's estimate may be wild, and `--yes` may have been given days ago.
@@ -51,20 +51,37 @@ pub fn empty(args: &Args, signer: &Signer, node: &dyn Node, runtime: &Runtime) -
     let (coins, asked) = (scan(node, signer)?, args.feerate.map(FeeRate::from_sat_per_vb_u32));
     let withdrawal = Withdrawal::plan(node, signer, &coins, Amount::ZERO, FeeRate::MAX, asked)?;
     output::print(describe(&withdrawal, &args.bundle.load()?.cluster.sweep_address))?;
-    if withdrawal.payments.is_empty() {
-        return Ok(());
+    if !withdrawal.payments.is_empty() {
+        send_if_confirmed(args, &withdrawal, signer, node, runtime)?;
     }
+    let in_use: Amount = withdrawal.in_use.iter().map(|coin| coin.value).sum();
+    ensure!(
+        in_use == Amount::ZERO,
+        "{} sat of it were in transactions in the mempool, whose change returns to it. Run this again once they \
+         have confirmed or left the mempool",
+        grouped(in_use.to_sat())
+    );
+    Ok(())
+}
+
+fn send_if_confirmed(
+    args: &Args,
+    withdrawal: &Withdrawal,
+    signer: &Signer,
+    node: &dyn Node,
+    runtime: &Runtime,
+) -> anyhow::Result<()> {
     let fee: Amount = withdrawal.payments.iter().map(|payment| payment.fee).sum();
     let taken: Amount =
         withdrawal.payments.iter().flat_map(|payment| &payment.coins).map(|coin| coin.value).sum();
     ensure!(
-        asked.is_some() || fee * 100 <= taken * MAX_UNASKED_FEE_PERCENT,
+        args.feerate.is_some() || fee * 100 <= taken * MAX_UNASKED_FEE_PERCENT,
         "that fee is over {MAX_UNASKED_FEE_PERCENT}% of it. Run this again when fees are lower, or name a --feerate"
     );
     ensure!(args.yes || is_confirmed("Type yes to send this.")?, "it was not confirmed");
     // The answer may have taken hours.
     ensure!(!runtime.block_on(need(&args.bundle))?.keeps_wallet(args), "{SILENCE}");
-    send(&withdrawal, signer, node)
+    send(withdrawal, signer, node)
 }
 
 /// Only a channel's claims take fee coins. A replica may be a moment behind this command in reading a block.
