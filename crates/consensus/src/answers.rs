@@ -69,6 +69,7 @@ impl Replica {
             Answer::Changes(_) | Answer::Copies { .. } | Answer::Inspected(_)
                 if tripwire::keeps_apart(core) => {}
             Answer::Stance(stance) => self.hear_stance(peer, id, *stance),
+            Answer::Nodes(reports) => self.hear_names(reports),
             Answer::Roster(theirs) => self.moves.learn(core, *theirs),
             Answer::Lineage(theirs) => self.origins.hear(core, peer, &theirs),
             answer if shipping::awaits(core, peer, id) => shipping::hear(core, peer, id, answer),

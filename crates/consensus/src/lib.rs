@@ -380,6 +380,10 @@ impl Replica {
         self.core.peers().filter(|peer| self.core.liveness.is_live(*peer, now)).collect()
     }
 
+    pub fn serving_peers(&self, now: Time) -> quorum::ReplicaSet {
+        self.core.peers().filter(|peer| self.core.liveness.is_serving(*peer, now)).collect()
+    }
+
     /// Every answer waits for the flush, so none is given under a vector that a crash could take back.
     fn merge_vector(&mut self, theirs: &Vector) {
         let (mine, me) = (self.core.vector(), self.core.index);

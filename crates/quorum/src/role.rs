@@ -2,7 +2,7 @@
 
 use channel::{ChannelName, NodeId};
 
-use crate::{CloseKind, Decision, Request};
+use crate::{CloseKind, Decision, MAJORITY, Request};
 
 /// What a certificate makes its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +26,16 @@ impl Role {
     }
 }
 
+/// Whom a replica is linked with. A link has carried every revocation that its other end knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Peers {
+    /// Two, which make a majority with it.
+    Majority,
+    /// All four, or this many trusted ones. Disks that are empty or old have forgotten their revocations, and a rejoin
+    /// can end beside no fewer anyway.
+    AllOrTrusted(usize),
+}
+
 impl Request {
     /// A relay counts, since it only carries one replica's signed word to another, which a read may need.
     fn only_reads(&self) -> bool {
@@ -46,14 +56,15 @@ impl Request {
         )
     }
 
-    /// Whether the one replica that takes it will have the others carry it out.
-    pub fn binds_the_cluster(&self) -> bool {
+    /// Whose word a replica must have that the caller is not revoked, if it will act on this alone.
+    pub fn needs_word_of(&self) -> Option<Peers> {
         match self {
-            Self::Decide(Decision::Replace { .. } | Decision::Attest { .. } | Decision::Drain { .. }) => {
-                false
-            }
-            Self::Close { .. } | Self::Decide(_) => true,
-            _ => false,
+            Self::Decide(Decision::Drain { .. }) => None,
+            Self::Decide(Decision::Replace { .. }) => Some(Peers::AllOrTrusted(MAJORITY)),
+            // It also helps beside two that have excluded a third.
+            Self::Decide(Decision::Attest { .. }) => Some(Peers::AllOrTrusted(MAJORITY - 1)),
+            Self::Close { .. } | Self::Decide(_) => Some(Peers::Majority),
+            _ => None,
         }
     }
 
@@ -64,14 +75,14 @@ impl Request {
             _ if role == Role::Reader => self.only_reads() && self.allowed_for(Role::Operator),
 
             // Anyone's.
-            Self::Ping | Self::Echo | Self::Status | Self::Lineage => true,
+            Self::Ping | Self::Echo | Self::Status | Self::Lineage | Self::Nodes => true,
             Self::Look { have, trusted_only: true } => !role.is_node() || owns(&have.summary.id),
 
             // A client's.
             Self::Close { channel, kind: CloseKind::Ordered, .. }
             | Self::List { from: channel, .. }
             | Self::OnChain(channel) => role == Role::Operator || owns(channel),
-            Self::Events { .. } | Self::Nodes | Self::Relay(_) => role != Role::Replica,
+            Self::Events { .. } | Self::Relay(_) => role != Role::Replica,
 
             // The operator's.
             Self::Found(_) | Self::Decide(_) | Self::Claims(_) | Self::Stories(_) => role == Role::Operator,

@@ -20,6 +20,7 @@ mod marker;
 pub mod metrics;
 mod moves;
 mod network;
+mod node_names;
 mod own_cores;
 mod right_of_way;
 mod routes;

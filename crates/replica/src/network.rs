@@ -7,7 +7,7 @@ use std::{
 
 use consensus::{Action, RESTING_TICK};
 use parking_lot::Mutex;
-use quorum::{Address, Body, CloseKind, Head, Message, Refusal, Request, Role, Trust};
+use quorum::{Address, Body, CloseKind, Head, Message, Peers, Refusal, Request, Role, Trust};
 use tokio::{net::TcpListener, runtime, sync::mpsc, task::JoinSet, time::MissedTickBehavior};
 use tracing::{debug, error, info, warn};
 use wire::{
@@ -202,7 +202,7 @@ fn take_frames(
         match screened {
             // One that was away or cut off may not know yet that the caller is revoked.
             Ok(Some((_, Body::Request(request))))
-                if request.binds_the_cluster() && !may_bind(replica, link) =>
+                if request.needs_word_of().is_some_and(|peers| !is_known_unrevoked(replica, link, peers)) =>
             {
                 refusals.push(Action::Send(from, Message::refusal(id, Refusal::NoMajority)))
             }
@@ -239,8 +239,17 @@ fn take_frames(
 }
 
 /// In this order, since a peer's word closes a revoked caller's link before that peer counts.
-fn may_bind(replica: &Handle, caller: &Link) -> bool {
-    replica.dispatcher().routes.has_majority() && !caller.is_closed()
+fn is_known_unrevoked(replica: &Handle, caller: &Link, peers: Peers) -> bool {
+    let linked = replica.dispatcher().routes.linked_peers();
+    let has_heard = match peers {
+        Peers::Majority => 1 + linked.len() >= quorum::MAJORITY,
+        Peers::AllOrTrusted(_) if 1 + linked.len() == quorum::REPLICAS => true,
+        Peers::AllOrTrusted(count) => {
+            let serving = replica.drive(|machine, now| machine.serving_peers(now)).unwrap_or_default();
+            linked.iter().filter(|peer| serving.contains(*peer)).count() >= count
+        }
+    };
+    has_heard && !caller.is_closed()
 }
 
 /// Lets a frame through to the machine, drops it, or refuses it.

@@ -1,7 +1,7 @@
 //! Which link leads to which address.
 
 use parking_lot::RwLock;
-use quorum::{Address, Body, Message};
+use quorum::{Address, Body, Message, ReplicaSet};
 use rustc_hash::FxHashMap;
 use wire::{Item, Link, MAX_FRAME_BYTES};
 
@@ -32,11 +32,10 @@ impl Routes {
         }
     }
 
-    /// Whether this replica is linked with two peers, and so knows of every revocation that a majority has stored.
-    pub fn has_majority(&self) -> bool {
+    pub fn linked_peers(&self) -> ReplicaSet {
         let routes = self.0.read();
-        let links = quorum::replicas().filter_map(|peer| routes.get(&Route::Asking(Address::Replica(peer))));
-        1 + links.filter(|link| !link.is_closed()).count() >= quorum::MAJORITY
+        let link = |peer| routes.get(&Route::Asking(Address::Replica(peer)));
+        quorum::replicas().filter(|peer| link(*peer).is_some_and(|link| !link.is_closed())).collect()
     }
 
     pub fn batch(&self) -> Batch<'_> {

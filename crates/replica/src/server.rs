@@ -27,7 +27,7 @@ use crate::{
     event_loop::EventLoop,
     machine_load, marker, metrics,
     moves::{self, Ousted},
-    network,
+    network, node_names,
     own_cores::Places,
     settings::Agreement,
     watcher::Watcher,
@@ -173,6 +173,7 @@ impl Server {
             machine.set_marks(config.cluster.mark_every);
         }
         machine.take_place(config.placement(), roster.clone());
+        let stored_names = node_names::load(&config.data, &mut machine);
         machine.set_limits(config.cluster.limits);
         machine.set_exclusion_delay(config.cluster.exclude_after.unwrap_or(consensus::EXCLUDE_AFTER));
         let (lanes, inbox) = (dispatcher.lanes.clone(), dispatcher.watcher.clone());
@@ -217,6 +218,7 @@ impl Server {
                 tokio::spawn(disk::keep_to_budget(upkeep.clone(), config.data.clone(), budget));
             }
             tokio::spawn(machine_load::follow(places.all, served.clone()));
+            tokio::spawn(node_names::keep(config.data.clone(), stored_names, served.clone()));
             tokio::spawn(disk::watch(upkeep, served.clone()));
             tokio::select! {
                 () = network::serve(&config, credentials, (listener, writers), own_messages, &served, &directory) => {}

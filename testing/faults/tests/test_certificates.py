@@ -2,7 +2,9 @@
 
 import json
 import shutil
+import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -11,7 +13,7 @@ import quorumwatch
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
-from faults.rig.waiting import PATIENCE, until
+from faults.rig.waiting import PATIENCE, never, until
 
 
 def run(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
@@ -136,6 +138,53 @@ def test_a_thief_who_waits_at_the_nodes_gateway_gains_nothing_from_its_new_certi
         until(lambda: cluster.writer.read(channel.id), "the gateway to reach a majority")
         channel.update(1_000_000)
     assert json.loads(cluster.must("channel", "list", "--json"))["phase"] == "open"
+
+
+def test_nor_does_a_gateway_that_stalls_pass_his_last_call_on(cluster: Cluster) -> None:
+    channel, stolen, offline = Channel(cluster), steal(cluster, "node"), cluster.folder / "offline"
+    connection = cluster.cleanup.enter_context(quorumwatch.connect(cluster.gateway_address, stolen))
+    thief, gateway = quorumwatch.Writer(connection, 15), cluster.processes["gateway"]
+    until(thief.new_channel, "the thief's connection")
+    for member in ("authority", "operator", "node"):
+        shutil.copytree(cluster.bundle(member), offline / member)
+    assert "Every replica refuses" in must(offline, "certificates", "revoke", "node", "--yes")
+
+    def is_closed() -> bool:
+        return bool(json.loads(cluster.must("channel", "list", "--json"))["phase"] != "open")
+
+    order = cluster.cleanup.enter_context(ThreadPoolExecutor(1)).submit(thief.close, channel.id)
+    (offline / "node/identity.pem").replace(cluster.bundle("node") / "identity.pem")
+    assert order.exception(PATIENCE)
+    gateway.send_signal(signal.SIGSTOP)
+    assert never(4, is_closed)
+    gateway.send_signal(signal.SIGCONT)
+    with quorumwatch.connect(cluster.gateway_address, cluster.bundle("node")) as renewed:
+        cluster.writer = quorumwatch.Writer(renewed)
+        until(lambda: cluster.writer.read(channel.id), "the gateway to reach a majority")
+    assert never(1, is_closed)
+
+
+@pytest.mark.parametrize("word", ["replace", "attest"])
+def test_a_store_that_has_forgotten_a_revocation_takes_no_word_from_the_thief(
+    cluster: Cluster, word: str
+) -> None:
+    stolen = steal(cluster, "operator")
+    must(cluster.folder, "certificates", "revoke", "operator")
+    until(lambda: "stored on 5 of 5" in must(cluster.folder, "certificates", "list"), "the revocation")
+    cluster.await_marks()
+    cluster.kill(*ALL, power_cut=True)
+    for replica in (2, 3, 4):
+        (cluster.data(replica) / "revoked").unlink()
+        shutil.rmtree(cluster.data(replica) if word == "replace" else cluster.durable_witness(replica))
+    cluster.start(2, 3, 4)
+    until(lambda: run(stolen, "certificates", "list").returncode == 0, "those three to admit the thief")
+
+    order = run(stolen, word, "4", "--yes")
+    assert order.returncode == 1
+    assert "Start all five" in order.stderr
+    cluster.start(0, 1)
+    until(lambda: refusals(stolen) == 5, "a peer to tell them")
+    cluster.must(word, "4", "--yes")
 
 
 def test_a_revocation_from_a_backup_of_the_folder_ends_the_newest_certificate_too(cluster: Cluster) -> None:

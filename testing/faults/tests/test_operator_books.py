@@ -5,6 +5,7 @@ import json
 import subprocess
 from contextlib import ExitStack
 from datetime import UTC, datetime
+from functools import partial
 
 from quorumwatch import pb
 
@@ -15,7 +16,7 @@ from faults.rig.chain import FIRST_HEIGHT, Parsed
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, SWEEP, SWEEP_ADDRESS, Cluster
 from faults.rig.disks import swap_disk
-from faults.rig.scenes import cheat, cheatable, mine_until_spent
+from faults.rig.scenes import cheat, cheatable, mine_until_spent, peer_closes
 from faults.rig.transaction import PEER, Tx, for_witness, named, script_of
 from faults.rig.waiting import PATIENCE, until, within
 
@@ -108,6 +109,32 @@ def test_who_ordered_a_close_outlasts_a_later_order_pruning_and_every_disk(clust
     restart(cluster)
     assert {channel: order(channel) for channel in wanted} == wanted
     assert 'operator "1e5" ordered' in cluster.must("channel", "show", named(by_name.funding))
+
+
+def test_a_removed_node_keeps_its_name_in_the_books_through_restarts_and_every_disk(cluster: Cluster) -> None:
+    add_operators(cluster)
+    paris = cluster.add_node("paris")
+    balance = peer_closes(Channel(paris))
+    cluster.mine(2)
+    assert not mine_until_spent(cluster, [balance], 10)
+    period = ("ledger", *START, "--to", str(cluster.chain.height))
+    cluster.end(paris.gateway)
+    run(cluster, "", "node", "remove", "paris").check_returncode()
+    books = read(cluster, *period)
+    assert [row["node"] for row in books if row["channel"]] == ["paris"] * 2
+
+    def has_stored_the_name(replica: int) -> bool:
+        return "paris" in (cluster.data(replica) / "node-names").read_text()
+
+    until(lambda: all(map(has_stored_the_name, ALL)), "the name on every disk")
+    for replica in ALL:
+        cluster.kill(replica, power_cut=True)
+        swap_disk(cluster, replica, "dead")
+        cluster.start(replica)
+        cluster.wait_until_ready()
+        until(partial(has_stored_the_name, replica), "the name from a peer")
+    restart(cluster)
+    assert read(cluster, *period) == books
 
 
 def test_claims_are_listed_as_the_mempool_has_them(cluster: Cluster) -> None:

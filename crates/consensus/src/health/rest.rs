@@ -82,7 +82,7 @@ fn is_routine(body: &Body) -> bool {
         ),
         Body::Answer(Answer::Changes(listing)) => listing.summaries.is_empty(),
         Body::Answer(answer) => {
-            matches!(answer, Answer::Pong { .. } | Answer::Stance(_) | Answer::Lineage(_))
+            matches!(answer, Answer::Pong { .. } | Answer::Stance(_) | Answer::Lineage(_) | Answer::Nodes(_))
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use channel::NodeId;
-use quorum::{Address, NodeContact, NodeReport, OperatorName, Promises, Time, Trouble};
+use quorum::{Address, NodeContact, NodeReport, OperatorName, Promises, Request, Time, Trouble};
 use rustc_hash::FxHashMap;
 
 use crate::Replica;
@@ -86,6 +86,28 @@ impl Replica {
         // A doubted store gives no promise, and would never learn of a node that its backup lacks.
         if is_first && !self.core.image.added_nodes.contains_key(&node) {
             self.core.effects.now.push(crate::Action::Notify(crate::Notice::AddedNode(node)));
+        }
+    }
+
+    pub fn node_names(&self) -> impl Iterator<Item = &str> {
+        self.contacts.by_node.values().filter_map(|contact| contact.name.as_deref())
+    }
+
+    /// A store that was rebuilt has nodes that may never connect again.
+    pub fn lacks_a_name(&self) -> bool {
+        let is_named = |node| self.contacts.by_node.get(node).is_some_and(|contact| contact.name.is_some());
+        !self.core.image.added_nodes.keys().all(is_named)
+    }
+
+    pub fn ask_for_names(&mut self) {
+        self.core.peers().for_each(|peer| self.core.ask(peer, 0, Request::Nodes));
+    }
+
+    pub(crate) fn hear_names(&mut self, reports: Vec<NodeReport>) {
+        for NodeReport { node, name, .. } in reports {
+            if let Some(name) = name.filter(|name| NodeId::named(name) == node) {
+                self.name_node(node, name);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use client::{Decision, Operator, Status};
+use client::{Decision, Error, Operator, Refusal, Status};
 use quorum::{MAJORITY, REPLICAS, Role, Trust};
 use tokio::time::{Instant, sleep};
 
@@ -84,11 +84,8 @@ pub async fn replace(ReplaceArgs { replica, yes, bundle }: ReplaceArgs) -> anyho
         "nothing was changed.\n{}\nTo go on, run this again with --yes",
         BEFORE_REPLACING.join("\n")
     );
-    let status = operator.decide(replica, Decision::Replace { run }).await;
-    ensure!(
-        status.is_ok_and(|status| status.recovery.is_replaced || status.trust == Trust::Trusted),
-        "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
-    );
+    let is_taken = |status: &Status| status.recovery.is_replaced || status.trust == Trust::Trusted;
+    order(&operator, replica, Decision::Replace { run }, is_taken).await?;
     say!(
         "The store of replica {replica} now counts in place of its lost disk, unless it restarts before it is trusted."
     )?;
@@ -129,13 +126,7 @@ pub async fn attest(AttestArgs { replica, not_rolled_back, yes, bundle }: Attest
         "nothing was changed.\n{unread}{}\nTo go on, run this again with --yes",
         BEFORE_ATTESTING.join("\n")
     );
-    ensure!(
-        operator
-            .decide(replica, Decision::Attest { run })
-            .await
-            .is_ok_and(|status| counts(&status) || !is_lost(&status)),
-        "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
-    );
+    order(&operator, replica, Decision::Attest { run }, |status| counts(status) || !is_lost(status)).await?;
     say!("The store of replica {replica} now counts as whole, unless it restarts before it is trusted.")?;
     Ok(())
 }
@@ -151,13 +142,34 @@ async fn dismiss(operator: &Operator, status: &Status, yes: bool) -> anyhow::Res
          Otherwise this merges two histories, which can lose payments and a node's data.\n\
          To go on, run this again with --yes"
     );
-    let status = operator.decide(replica, Decision::Dismiss { run }).await;
-    ensure!(
-        status.is_ok_and(|status| status.recovery.contested.is_empty()),
-        "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
-    );
+    order(operator, replica, Decision::Dismiss { run }, |status| status.recovery.contested.is_empty())
+        .await?;
     say!("The newer disk now counts as an old one, and the cluster resumes once all five answer.")?;
     Ok(())
+}
+
+/// Replicas that have just started may have yet to find each other.
+async fn order(
+    operator: &Operator,
+    replica: u8,
+    decision: Decision,
+    is_taken: impl Fn(&Status) -> bool,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + WAIT_FOR_A_REPLICA;
+    loop {
+        match operator.decide(replica, decision).await {
+            Ok(status) if is_taken(&status) => return Ok(()),
+            Err(Error::Refused(Refusal::NoMajority)) => ensure!(
+                Instant::now() < deadline,
+                "nothing was changed: replica {replica} reaches too few of the others to know whether this \
+                 certificate is revoked. Start all five, and run this again"
+            ),
+            _ => bail!(
+                "replica {replica} did not confirm, and may have restarted. Look at `quorumwatch status`, and run this again"
+            ),
+        }
+        sleep(TRY_EVERY).await;
+    }
 }
 
 async fn status_of(operator: &Operator, replica: u8) -> anyhow::Result<Status> {
