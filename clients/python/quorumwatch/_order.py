@@ -54,7 +54,8 @@ class Queues:
         _answer(item.answer, outcome)
         line = self._lines[item.request.channel]
         line.sent.remove(item)
-        if isinstance(outcome, Error):
+        # A caller that gave up on a step lacks its answer, and can get that again only while the step is the newest.
+        if isinstance(outcome, Error) or (item.answer.cancelled() and not _is_facts(item)):
             _drop_steps(line.behind, item.request, outcome)
         self._go_on(item.request.channel)
 
@@ -81,17 +82,17 @@ def _is_facts(call: Item) -> bool:
     return isinstance(call.request, pb.SaveFactsRequest)
 
 
-def _drop_steps(behind: deque[Item], failed: Request, error: Error) -> None:
+def _drop_steps(behind: deque[Item], failed: Request, outcome: Outcome) -> None:
     """Fails the steps that were built on a failed call, up to a retry of it. Facts go ahead regardless."""
     for waiting in list(behind):
         if waiting.request == failed:
             return
         if isinstance(waiting.request, pb.UpdateRequest):
             behind.remove(waiting)
-            _answer(waiting.answer, _not_sent(error))
+            _answer(waiting.answer, _not_sent(outcome))
 
 
-def _not_sent(earlier: Error) -> Error:
+def _not_sent(earlier: Outcome) -> Error:
     if isinstance(earlier, Closing | Fenced):
         return type(earlier)(earlier.code, str(earlier))
     # An earlier try may be saved, so this is a refusal that passes. Only the cluster can give a final one.

@@ -152,6 +152,20 @@ async def test_a_step_whose_caller_gave_up_is_never_sent(cluster: Cluster, write
 
 
 @with_writer
+async def test_only_the_same_step_follows_a_cancelled_one(cluster: Cluster, writer: aio.Writer) -> None:
+    [script] = await opened(writer, 2)
+    with paused_gateway(cluster):
+        first, second, retry = (
+            asyncio.create_task(writer.update(script.channel, script.step(number))) for number in (1, 2, 1)
+        )
+        await asyncio.sleep(0.1)
+        first.cancel()
+    with pytest.raises(Refused, match="an earlier call of this channel failed"):
+        await second
+    assert (await retry).seq == 1
+
+
+@with_writer
 async def test_only_the_same_step_follows_an_unknown_one(cluster: Cluster, writer: aio.Writer) -> None:
     [script] = await opened(writer, 2)
     with paused_gateway(cluster):
