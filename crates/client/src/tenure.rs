@@ -132,6 +132,12 @@ impl Tenure {
         Ok(client.last_writer().await.is_ok_and(|last| last != Epoch::default() && !succession.allows(last)))
     }
 
+    /// Whether the folder is a copy from which no program has served yet.
+    pub fn is_copy(&self) -> anyhow::Result<bool> {
+        let Roll { runs, is_copy, .. } = recall(&self.folder.join(FILE))?;
+        Ok(is_copy && !runs.iter().any(|run| run.has_served))
+    }
+
     /// A reboot has ended the last run, unless that was on another machine.
     fn may_be_an_image(&self) -> anyhow::Result<bool> {
         let last = recall(&self.folder.join(FILE))?.runs.into_iter().rfind(|run| run.has_served);

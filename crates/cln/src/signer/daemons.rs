@@ -62,9 +62,7 @@ async fn answer_all(
             }
             (Request::TapOnchaind, _) => {
                 let Some(master) = tapped(daemon).await else { break };
-                // Without the cluster, the node must find each HTLC's end by itself.
-                let guarded = node.in_row(client.dbid).filter(|_| !node.is_stranded());
-                tokio::spawn(onchaind::relay(node, guarded, master));
+                tokio::spawn(onchaind::relay(node, node.in_row(client.dbid), master));
                 continue;
             }
             (Request::TapOpeningd, _) => {

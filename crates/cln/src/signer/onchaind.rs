@@ -32,7 +32,9 @@ struct Close {
     is_buried: SetOnce<()>,
 }
 
-pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: Tapped) {
+pub async fn relay(node: &'static Node, channel: Option<Arc<Channel>>, master: Tapped) {
+    // Without the cluster, the node must find each HTLC's end by itself. Only the replicas can claim one even then.
+    let guarded = channel.clone().filter(|_| !node.is_stranded());
     let Tapped { mut outer, mut daemon } = master;
     let (lightningd, onchaind) = (outer.sender.clone(), daemon.sender.clone());
     let down = async {
@@ -41,18 +43,15 @@ pub async fn relay(node: &'static Node, guarded: Option<Arc<Channel>>, master: T
             // No other message has the preimage of an HTLC that was settled while its payer was away.
             let overheard = Order::parse(frame.bytes()).and_then(Order::preimage);
             onchaind.send(frame).await;
-            match (guarded.clone(), overheard) {
-                (Some(channel), Some(preimage)) => {
-                    // Not awaited, since onchaind must find the peer's preimages while the cluster is away too.
-                    tokio::spawn(async move { node.save_preimages(vec![preimage], Some(&channel)).await });
-                }
-                (Some(_), None) => {}
-                // It makes an unguarded channel's claims itself.
-                (None, _) => {
-                    told.extend(overheard);
-                    for preimage in node.paid().into_values().filter(|preimage| told.insert(*preimage)) {
-                        onchaind.send(daemon::known_preimage(preimage)).await;
-                    }
+            if let Some((channel, preimage)) = channel.clone().zip(overheard) {
+                // Not awaited, since onchaind must find the peer's preimages while the cluster is away too.
+                tokio::spawn(async move { node.save_preimages(vec![preimage], Some(&channel)).await });
+            }
+            // It makes an unguarded channel's claims itself.
+            if guarded.is_none() {
+                told.extend(overheard);
+                for preimage in node.paid().into_values().filter(|preimage| told.insert(*preimage)) {
+                    onchaind.send(daemon::known_preimage(preimage)).await;
                 }
             }
         }

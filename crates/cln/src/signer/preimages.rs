@@ -143,7 +143,21 @@ impl Node {
     }
 
     async fn save_preimage(&'static self, id: ChannelId, preimage: Preimage) -> Result<(), client::Error> {
-        self.insist(|writer| writer.save_facts(id, vec![Fact::Preimage(preimage)])).await
+        let facts = || vec![Fact::Preimage(preimage)];
+        // A takeover needs three replicas that serve, but any three keep a preimage and claim with it.
+        let hand_over = async {
+            let cluster = self.connecting.wait().await;
+            while !self.writer.initialized()
+                && cluster.save_facts(id, facts()).await.is_err_and(|cause| cause.is_transient())
+            {
+                tokio::time::sleep(SCATTER_EVERY).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            saved = self.insist(|writer| writer.save_facts(id, facts())) => saved,
+            never = hand_over => never,
+        }
     }
 
     async fn save_receipt(&'static self, key: Key, preimage: Preimage) -> Result<(), client::Error> {

@@ -23,6 +23,7 @@ use super::{
     payments::Incoming,
     rpc::Rpc,
     stranded,
+    takeover::tenure,
 };
 use crate::{
     protocol::{
@@ -74,6 +75,9 @@ impl Node {
         let loaded = self.load_journal(&listing).await?;
         if !loaded.is_stored && listing.is_empty() {
             self.admit_empty_database()?;
+        }
+        if tenure().is_copy()? {
+            self.doubt_folder().await;
         }
         let (kept, need) = (loaded.preimages.clone(), self.need_of_cluster(&loaded));
         let is_tied = self.check_tie(&listing).await?;
@@ -151,10 +155,15 @@ impl Node {
             // It cannot tell yet which channels are guarded, or whether an earlier release's journal is the newest.
             (!loaded.is_stored || self.header.lock().unguarded.is_none(), "the first start"),
             // Nothing on this host would keep an unguarded channel's revoked commitment from being signed.
-            (!self.notes.lock().has_been_level, "a start with a new folder"),
+            (!self.notes.lock().has_been_level, "a start with a restored or a new folder"),
             (self.standby.is_some(), "a standby"),
         ];
         needs.into_iter().find_map(|(holds, need)| holds.then_some(need))
+    }
+
+    /// It may be as old as the database, and so be no guard against that until a start is level.
+    pub async fn doubt_folder(&'static self) {
+        self.edit_notes(|notes| notes.has_been_level = false).await
     }
 
     fn is_recovery_due(&self) -> bool {
@@ -218,6 +227,7 @@ impl Node {
         let recovers = verdict.is_err();
         if let Err(cause) = verdict {
             if !is_recovery_due {
+                self.doubt_folder().await;
                 return Err(old_state(cause));
             }
             tracing::warn!("closing every guarded channel, since {cause}");

@@ -3,7 +3,7 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail};
 use client::{ConnectError, Connecting, Error, Operator, Succession, Tenure, Writer};
 use quorum::MAJORITY;
 use tokio::time::{sleep, timeout};
@@ -30,7 +30,10 @@ impl Node {
         // Without a majority it cannot be told, and the unguarded channels must work.
         if operator.who_hears_a_writer().await.len() >= MAJORITY {
             let is_replaced = timeout(PATIENCE, tenure().is_replaced(&operator, succession()?)).await;
-            ensure!(!is_replaced.unwrap_or(Ok(false))?, FENCED);
+            if is_replaced.unwrap_or(Ok(false))? {
+                self.doubt_folder().await;
+                bail!(FENCED);
+            }
         }
         Ok(())
     }

@@ -85,7 +85,7 @@ fn dies_after(node: &mut Node, changes: usize) -> Result<bool> {
     }
 }
 
-fn is_signed(node: &mut Node, dbid: u64) -> Result<bool> {
+pub fn is_signed(node: &mut Node, dbid: u64) -> Result<bool> {
     Ok(node.sign_our_commitment(dbid)? != hsm::reply::close_signature(hsm::FALSE_SIGNATURE))
 }
 

@@ -212,3 +212,56 @@ pub fn of_two_nodes_only_one_runs(node: &mut Node) -> Result<()> {
     twin.connect(dbid)?;
     twin.receive(dbid, PREIMAGE).map(drop)
 }
+
+/// Puts the database and the folder back as they were before an update.
+fn restore_the_whole_node(node: &mut Node) -> Result<()> {
+    let ([up], backup) = (node.start_with()?, node.backup()?);
+    node.receive(up, PREIMAGE)?;
+    node.restore(&backup)
+}
+
+pub fn a_copy_of_the_whole_node_does_not_start_in_an_outage(node: &mut Node) -> Result<()> {
+    restore_the_whole_node(node)?;
+    let [tenure, copy] = ["gateway-tenure.json", "copy"].map(|name| node.notes().with_file_name(name));
+    std::fs::copy(&tenure, &copy)?;
+    std::fs::rename(copy, tenure)?;
+    node.stop_replicas(3)?;
+    node.refuses_to_start("needs a majority")
+}
+
+pub fn a_node_that_was_found_old_does_not_start_in_an_outage(node: &mut Node) -> Result<()> {
+    restore_the_whole_node(node)?;
+    node.refuses_to_start("the node's state is old")?;
+    node.stop_replicas(3)?;
+    node.refuses_to_start("needs a majority")
+}
+
+pub fn a_host_that_was_refused_after_a_move_does_not_start_in_an_outage(node: &mut Node) -> Result<()> {
+    move_away(node)?;
+    node.refuses_to_start("the cluster has another writer")?;
+    node.stop_replicas(3)?;
+    node.refuses_to_start("needs a majority")
+}
+
+pub fn a_host_that_was_left_by_a_move_signs_nothing_revoked(node: &mut Node) -> Result<()> {
+    let unguarded = move_away(node)?;
+    node.stop_replicas(3)?;
+    let is_signed = node.start().is_ok() && crate::journal::is_signed(node, unguarded)?;
+    open_bug::expect_failure!("cln-old-host-starts-in-an-outage", is_signed, right: false, today: true);
+    Ok(())
+}
+
+/// The node goes on at another host, and revokes the commitment of the unguarded channel that this returns.
+fn move_away(node: &mut Node) -> Result<u64> {
+    let (unguarded, [_]) = (node.add_unguarded()?, node.start_with()?);
+    let old = node.backup()?.database;
+    node.kill();
+    let mut new = node.other_host("new")?;
+    new.command(&["takeover"])?;
+    new.start()?;
+    new.connect(unguarded)?;
+    new.receive(unguarded, PREIMAGE)?;
+    new.kill();
+    *node.database.lock() = old;
+    Ok(unguarded)
+}

@@ -263,3 +263,30 @@ pub fn the_node_is_told_of_a_fulfil_that_was_never_committed(node: &mut Node) ->
     ensure!(told == Some(daemon::found_preimage(PREIMAGE)), "the node cannot settle with its payer");
     Ok(())
 }
+
+pub fn replicas_that_do_not_serve_claim_with_a_preimage_of_a_node_that_starts_beside_them(
+    node: &mut Node,
+) -> Result<()> {
+    let [up] = node.start_with()?;
+    node.receive(up, PREIMAGE)?;
+    node.publish_peers_commitment(up)?;
+    node.mine()?;
+    node.await_freeze(up)?;
+    (0..5).try_for_each(|replica| node.cluster.apply(&trace::Op::PowerOff { replica }))?;
+    (0..3).try_for_each(|replica| node.cluster.apply(&trace::Op::Start { replica }))?;
+    node.start()?;
+    let onchaind = node.onchaind(up)?;
+    onchaind.outer.send(daemon::known_preimage(PREIMAGE));
+
+    let outputs = node
+        .mined
+        .iter()
+        .flat_map(|tx| (0..tx.output.len() as u32).map(|vout| OutPoint::new(tx.compute_txid(), vout)));
+    let outputs = Vec::from_iter(outputs);
+    until("the claim", || {
+        let spenders = node.cluster.chain().node(async |node| node.spenders(&outputs).await);
+        let mut inputs =
+            spenders.into_iter().flatten().flatten().flat_map(|claim| claim.transaction.input.clone());
+        inputs.any(|input| input.witness.iter().any(|item| item == PREIMAGE.0))
+    })
+}
