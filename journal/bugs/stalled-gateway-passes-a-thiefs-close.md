@@ -3,7 +3,7 @@
 - State: fixed
 - Harm: security
 - Found by: a tester, from a gap that was known by reading
-- Test: `test_nor_does_a_gateway_that_stalls_pass_his_last_call_on` in `testing/faults/tests/test_certificates.py`, and `a_new_certificate_is_used_only_once…` in `crates/wire/tests/links.rs`
+- Test: `test_nor_does_a_gateway_that_stalls_pass_his_last_call_on` in `testing/faults/tests/test_certificates.py`, which met the race in 1 of 7 runs without the fix, and `a_new_certificate_is_used_only_once…` in `crates/wire/tests/links.rs`
 
 **How it showed.** A thief ordered a close just after the revocation. The gateway hung up on him, stalled for 4 s, and then sent the close under the new certificate.
 

@@ -3,6 +3,7 @@
 use std::{io, path::Path, sync::Arc};
 
 use quorum::{History, Image};
+use tempfile::TempDir;
 
 use crate::{
     Error, HistoryReader, Owner, Result, error::Doing, identity, machine::Folder, medium::Disk, recovery,
@@ -16,23 +17,24 @@ pub struct Survivor {
     pub damage: Option<String>,
     /// Holds the lock.
     _folder: Arc<dyn Disk>,
+    _scratch: TempDir,
 }
 
 impl Survivor {
     /// It may be any replica's.
     pub fn read(data: &Path, cluster: [u8; 32]) -> Result<Self> {
-        let (folder, salt) = Self::open(data, cluster)?;
+        let (folder, salt, _scratch) = Self::open(data, cluster)?;
         let (image, history, damage) = recovery::read(&folder, salt)?;
-        let survivor = Self { image, history: Some(history), damage, _folder: folder };
+        let survivor = Self { image, history: Some(history), damage, _folder: folder, _scratch };
         survivor.reread();
         Ok(survivor)
     }
 
     /// Leaves the history's files as they are, even if they are damaged or of an early release.
     pub fn read_without_history(data: &Path, cluster: [u8; 32]) -> Result<Self> {
-        let (folder, salt) = Self::open(data, cluster)?;
+        let (folder, salt, _scratch) = Self::open(data, cluster)?;
         let (image, _, damage) = recovery::read_records(&folder, salt)?;
-        Ok(Self { image, history: None, damage, _folder: folder })
+        Ok(Self { image, history: None, damage, _folder: folder, _scratch })
     }
 
     pub fn history(&self) -> Option<&dyn History> {
@@ -46,10 +48,11 @@ impl Survivor {
         }
     }
 
-    fn open(data: &Path, cluster: [u8; 32]) -> Result<(Arc<dyn Disk>, identity::Salt)> {
+    fn open(data: &Path, cluster: [u8; 32]) -> Result<(Arc<dyn Disk>, identity::Salt, TempDir)> {
         require_store(data)?;
-        let folder: Arc<dyn Disk> = Arc::new(Folder::open(data)?);
-        salt_of(&*folder, cluster).map(|salt| (folder, salt))
+        let scratch = TempDir::new().doing("make a folder in", &std::env::temp_dir())?;
+        let folder: Arc<dyn Disk> = Arc::new(Folder::open_to_salvage(data, scratch.path())?);
+        salt_of(&*folder, cluster).map(|salt| (folder, salt, scratch))
     }
 }
 

@@ -47,6 +47,7 @@ const MOST_MISSING_SEGMENTS: u32 = 64;
 pub(crate) struct Folder {
     lock: FolderLock,
     root: Arc<Root>,
+    records_root: Arc<Root>,
     /// Pinned.
     path: PathBuf,
     identity: Mutex<Option<Vec<u8>>>,
@@ -76,6 +77,15 @@ impl Folder {
         Self::lock(path, Some(scratch.to_owned()))
     }
 
+    /// The records stay as they are, since a failed read may pass. The history keeps such files by itself.
+    pub fn open_to_salvage(path: &Path, scratch: &Path) -> Result<Self> {
+        let folder = Self::open(path)?;
+        Ok(Self {
+            records_root: Arc::new(Root::new(&folder.lock.0, path, Some(scratch.to_owned()))?),
+            ..folder
+        })
+    }
+
     fn lock(path: &Path, stand_in: Option<PathBuf>) -> Result<Self> {
         let lock = lock_folder(path)?;
         let root = Arc::new(Root::new(&lock.0, path, stand_in)?);
@@ -84,6 +94,7 @@ impl Folder {
             identity: Mutex::default(),
             reserve: Mutex::default(),
             path: root.pinned(""),
+            records_root: root.clone(),
             root,
             writing: Mutex::new(None),
             pace: Pace::default(),
@@ -367,7 +378,9 @@ impl Disk for Folder {
     fn open_table(&self, kind: TableKind) -> Result<Arc<dyn Table>> {
         let (root, pace) = (&self.root, &self.pace);
         Ok(match kind {
-            TableKind::Records => Arc::new(LsmTable::open(root.clone(), RECORDS, kind, pace.clone())?),
+            TableKind::Records => {
+                Arc::new(LsmTable::open(self.records_root.clone(), RECORDS, kind, pace.clone())?)
+            }
             TableKind::History => Arc::new(HistoryTable::open(root, pace, |parts| self.move_aside(parts))?),
         })
     }

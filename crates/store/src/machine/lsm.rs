@@ -22,7 +22,7 @@ use super::{
     flaws::{LostIndex, SortedFiles, cause_of, edit_of, is_damage},
     manifest::{Listed, Manifest},
     pace::Pace,
-    read_only::stand_in_for,
+    read_only::{stand_in_for, stand_in_path},
     reading::{may_be_bad_sector, some_block_is_readable},
     root::Root,
     strays, unread,
@@ -96,6 +96,8 @@ fn open_engine(
         Ok(why.map(|_| file.id))
     };
     let lost = Vec::from_iter(parallel::map(super::threads(), listed, if_lost)?.into_iter().flatten());
+    let stand_in = files.root.stand_in.as_ref().map(|scratch| stand_in_for(path, scratch)).transpose()?;
+    let path = stand_in.as_deref().unwrap_or(path);
     if !lost.is_empty() {
         create_whole(&path.join(LOST_FILES), |_| Ok(()))?;
         let Some(manifest) = Manifest::read(&files.root, path, Patience::Long)? else {
@@ -107,8 +109,6 @@ fn open_engine(
         // Opening deletes the files of older manifests, so a killed process's last rename must be durable.
         files.root.settle(path)?;
     }
-    let stand_in = files.root.stand_in.as_ref().map(|memory| stand_in_for(path, memory)).transpose()?;
-    let path = stand_in.as_deref().unwrap_or(path);
     let counter = SequenceNumberCounter::default();
     let block_bytes = match kind {
         TableKind::Records => 64 << 10,
@@ -179,7 +179,8 @@ impl LsmTable {
     }
 
     fn note_lost_files(&self) -> Result<()> {
-        if self.path.join(LOST_FILES).try_exists().reading(&self.path)? {
+        let stand_in = self.files.root.stand_in.as_ref().map(|scratch| stand_in_path(&self.path, scratch));
+        if stand_in.as_ref().unwrap_or(&self.path).join(LOST_FILES).try_exists().reading(&self.path)? {
             self.note(Flaw::LostFiles);
         }
         Ok(())

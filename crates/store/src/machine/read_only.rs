@@ -16,9 +16,13 @@ pub(super) fn is_read_only(data: &Path) -> bool {
     opened.is_err_and(|cause| cause.kind() == ErrorKind::ReadOnlyFilesystem)
 }
 
-/// The engine does not open unless it can delete a table's leftovers. So it gets links to the files, in memory.
+pub(super) fn stand_in_path(table: &Path, within: &Path) -> PathBuf {
+    within.join(table.file_name().expect("a table has a name"))
+}
+
+/// Opening a table deletes its leftovers, and the files whose index is lost. So the engine gets links to them.
 pub(super) fn stand_in_for(table: &Path, within: &Path) -> Result<PathBuf> {
-    let stand_in = within.join(table.file_name().expect("a table has a name"));
+    let stand_in = stand_in_path(table, within);
     _ = fs::remove_dir_all(&stand_in);
     create_folder(&stand_in.join("tables"))?;
     let link = |part| -> io::Result<()> {

@@ -15,7 +15,7 @@ const ALWAYS_THERE: [&str; 3] = ["identity", "log/000000", "records/current"];
 pub(super) struct Root {
     handle: File,
     name: PathBuf,
-    /// A folder in memory, if this one was read-only at the start. Then nothing is written in this run.
+    /// Where tables are opened, if this folder must not be written or was read-only at the start.
     pub stand_in: Option<PathBuf>,
 }
 

@@ -16,6 +16,7 @@ mod scrub;
 mod sectors;
 mod shipping;
 mod side_by_side;
+mod survivors;
 mod threads;
 mod tokens;
 mod traffic;
