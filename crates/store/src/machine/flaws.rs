@@ -99,7 +99,7 @@ fn open_alone(path: PathBuf, checksum: u128, sequence: SeqNo) -> lsm_tree::Resul
 }
 
 impl SortedFiles {
-    fn path(&self, id: u64) -> PathBuf {
+    pub fn path(&self, id: u64) -> PathBuf {
         self.root.named(&self.folder).join(id.to_string())
     }
 

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, OpenOptions},
+    io,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,6 +17,7 @@ use lsm_tree::{
     config::{BlockSizePolicy, FilterPolicy, PinningPolicy, RestartIntervalPolicy},
 };
 use parking_lot::{Mutex, RwLock};
+use rustix::io::Errno;
 
 use super::{
     create_folder, create_whole,
@@ -81,17 +83,31 @@ pub(super) struct LsmTable {
     files: SortedFiles,
 }
 
+/// What becomes of a file whose index cannot be read. The error may pass.
+#[derive(Clone, Copy)]
+enum IfUnread {
+    /// It leaves the table, and its rows are taken back once they can be read.
+    Keep,
+    /// Its records have no other copy here, and the peers' may be unreadable too.
+    Wait,
+    /// Its records are in memory, or only the stand-in loses it.
+    Drop,
+}
+
 /// Opens the engine with none of the files that it could not open.
 fn open_engine(
     path: &Path,
-    kind: TableKind,
+    (kind, if_unread): (TableKind, IfUnread),
     writeback: &Writeback,
     (files, listed): (&SortedFiles, &[Listed]),
 ) -> Result<AnyTree> {
     let if_lost = |file: &Listed| {
         let why = files.lost_index(file)?;
-        if why == Some(LostIndex::Unread) && kind == TableKind::History {
-            files.keep_unread(file.id, file.checksum)?;
+        match if_unread {
+            _ if why != Some(LostIndex::Unread) => {}
+            IfUnread::Keep => files.keep_unread(file.id, file.checksum)?,
+            IfUnread::Wait => Err(io::Error::from(Errno::IO)).reading(&files.path(file.id))?,
+            IfUnread::Drop => {}
         }
         Ok(why.map(|_| file.id))
     };
@@ -165,7 +181,12 @@ impl LsmTable {
         let files = SortedFiles { root, folder: Path::new(name).join("tables") };
         let unsound = files.unsound(listed)?;
 
-        let tree = RwLock::new(open_engine(&path, kind, &writeback, (&files, listed))?);
+        let if_unread = match kind {
+            TableKind::History => IfUnread::Keep,
+            TableKind::Records if files.root.stand_in.is_some() => IfUnread::Drop,
+            TableKind::Records => IfUnread::Wait,
+        };
+        let tree = RwLock::new(open_engine(&path, (kind, if_unread), &writeback, (&files, listed))?);
         let (merging, flaws) = Default::default();
         let table = Self { tree, kind, path, writeback, merging, flaws, files };
         unsound.into_iter().for_each(|id| table.note(Flaw::File(id)));
@@ -238,7 +259,8 @@ impl LsmTable {
         if !dropped.is_empty() {
             manifest.write_without(&self.path, dropped)?;
         }
-        let opened = open_engine(&self.path, self.kind, &self.writeback, (&self.files, &kept));
+        let if_unread = if self.kind == TableKind::History { IfUnread::Keep } else { IfUnread::Drop };
+        let opened = open_engine(&self.path, (self.kind, if_unread), &self.writeback, (&self.files, &kept));
         let noted = self.note_lost_files();
         *tree = opened?;
         noted
