@@ -9,4 +9,4 @@
 
 **Cause.** Only an error ended the steps that waited behind a call.
 
-**Fix.** A step whose caller gave up ends them too, up to a resend of it.
+**Fix.** A step whose caller gave up ends them too, up to a resend of it. A task can be cancelled with its answer already set, as a tester showed of the first fix, so the next step waits until the caller has woken.

@@ -36,6 +36,8 @@ class Item:
     answer: asyncio.Future[Any]
     # By the event loop's clock.
     send_by: float
+    # Its caller was cancelled, perhaps just after the answer was set.
+    is_abandoned: bool = False
 
 
 class Batcher:

@@ -37,12 +37,16 @@ class Queues:
         self._timeout = timeout
         self._lines: dict[int, _Line] = {}
 
-    def submit(self, request: Request) -> asyncio.Future[Any]:
+    async def submit(self, request: Request) -> Any:
         loop = asyncio.get_running_loop()
         item = Item(request, loop.create_future(), loop.time() + self._timeout)
         self._lines.setdefault(request.channel, _Line()).behind.append(item)
         self._go_on(request.channel)
-        return item.answer
+        try:
+            return await item.answer
+        except asyncio.CancelledError:
+            item.is_abandoned = True
+            raise
 
     async def wait_for_earlier_calls(self, channel: int) -> None:
         if line := self._lines.get(channel):
@@ -52,10 +56,17 @@ class Queues:
 
     def _ended(self, item: Item, outcome: Outcome) -> None:
         _answer(item.answer, outcome)
+        if isinstance(outcome, pb.Saved):
+            # Once the caller has woken, since it can be cancelled until then.
+            asyncio.get_running_loop().call_soon(self._leave_line, item, outcome)
+        else:
+            self._leave_line(item, outcome)
+
+    def _leave_line(self, item: Item, outcome: Outcome) -> None:
         line = self._lines[item.request.channel]
         line.sent.remove(item)
         # A caller that gave up on a step lacks its answer, and can get that again only while the step is the newest.
-        if isinstance(outcome, Error) or (item.answer.cancelled() and not _is_facts(item)):
+        if isinstance(outcome, Error) or (item.is_abandoned and not _is_facts(item)):
             _drop_steps(line.behind, item.request, outcome)
         self._go_on(item.request.channel)
 

@@ -166,6 +166,22 @@ async def test_only_the_same_step_follows_a_cancelled_one(cluster: Cluster, writ
 
 
 @with_writer
+async def test_so_too_if_it_is_cancelled_with_its_answer_in_hand(
+    cluster: Cluster, writer: aio.Writer
+) -> None:
+    [script] = await opened(writer, 2)
+    with paused_gateway(cluster):
+        first, second = (asyncio.create_task(writer.update(script.channel, script.step(n))) for n in (1, 2))
+        await asyncio.sleep(0)
+        [item] = writer._queues._lines[script.channel].sent
+    while not item.answer.done():
+        await asyncio.sleep(0)
+    assert first.cancel()
+    with pytest.raises(Refused, match="an earlier call of this channel failed"):
+        await second
+
+
+@with_writer
 async def test_only_the_same_step_follows_an_unknown_one(cluster: Cluster, writer: aio.Writer) -> None:
     [script] = await opened(writer, 2)
     with paused_gateway(cluster):
