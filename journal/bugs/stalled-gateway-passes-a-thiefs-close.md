@@ -10,3 +10,5 @@
 **Cause.** Only [a pause of 3 s](gateway-lends-a-thief-the-new-certificate.md) kept such calls from the new links, and it ran on through the stall.
 
 **Fix.** Each caller holds a pass with its series until its last call has ended. The process dials with a new certificate only once no pass of an earlier series is left. The timer is gone, so a node with no gateway no longer waits 3 s.
+
+**A first version** left the pass of an ended connection in the list of seats, so the gateway stayed away until a new caller came. A tester found that before any release, and `test_a_gateway_dials_with_its_new_certificate…` shows it.

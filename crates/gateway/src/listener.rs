@@ -3,7 +3,7 @@
 use std::{
     convert::Infallible,
     net::SocketAddr,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
@@ -46,8 +46,8 @@ struct Door {
     pool: Pool,
     threads: Threads,
     troubles: Arc<Troubles>,
-    /// Oldest first. Dropping a sender ends its connection.
-    seated: Mutex<Vec<(Arc<Caller>, oneshot::Sender<Infallible>)>>,
+    /// Oldest first. Dropping a sender ends its connection. A seat must not keep a caller's pass.
+    seated: Mutex<Vec<(Weak<Caller>, oneshot::Sender<Infallible>)>>,
 }
 
 pub(crate) async fn serve(
@@ -101,7 +101,7 @@ impl Door {
         }
         let caller = Arc::new(Caller::new(self.pool.clone(), self.credentials.pass_for(&peer)?));
         drop(newcomer);
-        let unseated = self.seat(caller.clone());
+        let unseated = self.seat(Arc::downgrade(&caller));
         self.troubles.set_locked_out(false);
         let distrusted = async {
             loop {
@@ -128,10 +128,11 @@ impl Door {
     }
 
     /// A new connection always gets in, at the cost of the one that has gone longest without a saved update.
-    fn seat(&self, caller: Arc<Caller>) -> oneshot::Receiver<Infallible> {
+    fn seat(&self, caller: Weak<Caller>) -> oneshot::Receiver<Infallible> {
         let mut seated = self.seated.lock().expect("no holder panics");
         seated.retain(|(_, seat)| !seat.is_closed());
-        let idlest = (0..seated.len()).min_by_key(|at| seated[*at].0.last_saved());
+        let idlest =
+            (0..seated.len()).min_by_key(|at| seated[*at].0.upgrade().and_then(|it| it.last_saved()));
         if let Some(idlest) = idlest.filter(|_| seated.len() == MAX_CONNECTIONS) {
             seated.remove(idlest);
         }

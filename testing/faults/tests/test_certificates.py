@@ -140,6 +140,19 @@ def test_a_thief_who_waits_at_the_nodes_gateway_gains_nothing_from_its_new_certi
     assert json.loads(cluster.must("channel", "list", "--json"))["phase"] == "open"
 
 
+def test_a_gateway_dials_with_its_new_certificate_before_any_caller_has_one(cluster: Cluster) -> None:
+    Channel(cluster)
+    since = len(cluster.log("gateway"))
+    must(cluster.folder, "certificates", "revoke", "node", "--yes")
+    until(lambda: cluster.log("gateway")[since:].count("lost a replica") >= 5, "its old links to end")
+
+    def reaches() -> int:
+        return len(json.loads(cluster.must("node", "list", "--json"))["reaches"])
+
+    # A replica counts a node as heard for a second.
+    until(lambda: never(2, lambda: reaches() < 5), "its new links")
+
+
 def test_nor_does_a_gateway_that_stalls_pass_his_last_call_on(cluster: Cluster) -> None:
     channel, stolen, offline = Channel(cluster), steal(cluster, "node"), cluster.folder / "offline"
     connection = cluster.cleanup.enter_context(quorumwatch.connect(cluster.gateway_address, stolen))
