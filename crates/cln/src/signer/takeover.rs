@@ -3,7 +3,7 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow};
 use client::{ConnectError, Connecting, Error, Operator, Succession, Tenure, Writer};
 use quorum::MAJORITY;
 use tokio::time::{sleep, timeout};
@@ -31,8 +31,7 @@ impl Node {
         if operator.who_hears_a_writer().await.len() >= MAJORITY {
             let is_replaced = timeout(PATIENCE, tenure().is_replaced(&operator, succession()?)).await;
             if is_replaced.unwrap_or(Ok(false))? {
-                self.doubt_folder().await;
-                bail!(FENCED);
+                return self.unless_fenced(None).await;
             }
         }
         Ok(())
@@ -41,13 +40,21 @@ impl Node {
     pub async fn take_over(&'static self) -> Result<Writer> {
         // A standby has done so already.
         if let Some(connecting) = self.connecting.get() {
-            return connected(connecting).await?.ok_or_else(|| anyhow!(FENCED));
+            return self.unless_fenced(connected(connecting).await?).await;
         }
         let (mark, connecting) = self.bid().await?;
         _ = self.connecting.set(connecting.clone());
-        let writer = connected(&connecting).await?.ok_or_else(|| anyhow!(FENCED))?;
+        let writer = self.unless_fenced(connected(&connecting).await?).await?;
         self.serve_as(mark, &writer)?;
         Ok(writer)
+    }
+
+    /// A host that was replaced must not start on its own folder's word in a later outage.
+    async fn unless_fenced<T>(&'static self, turn: Option<T>) -> Result<T> {
+        if turn.is_none() {
+            self.doubt_folder().await;
+        }
+        turn.ok_or_else(|| anyhow!(FENCED))
     }
 
     pub async fn bid(&'static self) -> Result<(u32, Connecting)> {

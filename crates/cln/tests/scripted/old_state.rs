@@ -247,7 +247,7 @@ pub fn a_host_that_was_left_by_a_move_signs_nothing_revoked(node: &mut Node) -> 
     let unguarded = move_away(node)?;
     node.stop_replicas(3)?;
     let is_signed = node.start().is_ok() && crate::journal::is_signed(node, unguarded)?;
-    open_bug::expect_failure!("cln-old-host-starts-in-an-outage", is_signed, right: false, today: true);
+    open_bug::expect_failure!("cln-old-host-starts-in-an-outage", u8::from(is_signed), right: 0, today: 1);
     Ok(())
 }
 
