@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 import grpc
 
@@ -14,6 +14,8 @@ from quorumwatch.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
     from quorumwatch.v1.gateway_pb2_grpc import GatewayAsyncStub
+
+Answer = TypeVar("Answer", pb.Saved, pb.SaveFactsResponse)
 
 
 @dataclass(slots=True)
@@ -37,13 +39,13 @@ class Queues:
         self._timeout = timeout
         self._lines: dict[int, _Line] = {}
 
-    async def submit(self, request: Request) -> Any:
+    async def submit(self, request: Request, _kind: type[Answer]) -> Answer:
         loop = asyncio.get_running_loop()
         item = Item(request, loop.create_future(), loop.time() + self._timeout)
         self._lines.setdefault(request.channel, _Line()).behind.append(item)
         self._go_on(request.channel)
         try:
-            return await item.answer
+            return cast(Answer, await item.answer)
         except asyncio.CancelledError:
             item.is_abandoned = True
             raise

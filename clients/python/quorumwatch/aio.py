@@ -80,8 +80,7 @@ class Writer:
             new_offers=new_offers,
             counterparty_dust_limit_sat=counterparty_dust_limit_sat,
         )
-        saved: pb.Saved = await self._queues.submit(request)
-        return saved
+        return await self._queues.submit(request, pb.Saved)
 
     async def may_forward(self, htlcs: Iterable[pb.Htlc] = ()) -> None:
         """Raises `Refused` if the cluster could not defend these offered HTLCs on chain."""
@@ -101,8 +100,7 @@ class Writer:
     ) -> pb.SaveFactsResponse:
         """Saves them on a majority. The answer names the preimages that unlock no HTLC of the channel."""
         request = pb.SaveFactsRequest(channel=channel, preimages=preimages, revocations=revocations)
-        saved: pb.SaveFactsResponse = await self._queues.submit(request)
-        return saved
+        return await self._queues.submit(request, pb.SaveFactsResponse)
 
     async def check_secret(self, channel: int, revocation: pb.Revocation) -> pb.CheckSecretResponse:
         """Shows the cluster our own secret from a peer's `channel_reestablish`, in case it has lost updates."""
