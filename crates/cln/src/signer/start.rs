@@ -76,7 +76,7 @@ impl Node {
         if !loaded.is_stored && listing.is_empty() {
             self.admit_empty_database()?;
         }
-        if tenure().is_copy()? {
+        if tenure().is_copy().unwrap_or(true) {
             self.doubt_folder().await;
         }
         let (kept, need) = (loaded.preimages.clone(), self.need_of_cluster(&loaded));
