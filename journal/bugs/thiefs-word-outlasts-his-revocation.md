@@ -14,3 +14,5 @@
 **Why not void the word afterwards,** as was proposed. By then the replica has taken a new life and given pages that say that it is replaced, and a peer may hold such a page.
 
 **What stays.** `admit` is still taken from a certificate that the successor does not know to be revoked. After all five have moved it reaches no peer before that word, so the same rule would stop it for good. It lets in only a process that runs with a replica's own bundle, and vouches for no store.
+
+**A first version** counted a peer as trusted before its first pong, as the protocol's timers do. The test showed that once, on a crowded machine.

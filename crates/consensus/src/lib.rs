@@ -381,7 +381,7 @@ impl Replica {
     }
 
     pub fn serving_peers(&self, now: Time) -> quorum::ReplicaSet {
-        self.core.peers().filter(|peer| self.core.liveness.is_serving(*peer, now)).collect()
+        self.core.peers().filter(|peer| self.core.liveness.says_it_serves(*peer, now)).collect()
     }
 
     /// Every answer waits for the flush, so none is given under a vector that a crash could take back.

@@ -14,7 +14,8 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 pub struct Liveness {
     /// Only answers count: hearing a replica's requests does not show that it hears ours.
     answered: [Time; REPLICAS],
-    serving: [bool; REPLICAS],
+    /// `None` until it has said.
+    serving: [Option<bool>; REPLICAS],
     /// Until then, each is taken to be in the middle of a long answer.
     sending_until: [Time; REPLICAS],
     /// How long each last said that work waits there. So much of a silence is no sign of anything.
@@ -29,7 +30,7 @@ impl Liveness {
     pub fn new(now: Time) -> Self {
         Self {
             answered: [now; REPLICAS],
-            serving: [true; REPLICAS],
+            serving: [None; REPLICAS],
             sending_until: Default::default(),
             queues: Default::default(),
             closed: ReplicaSet::default(),
@@ -91,7 +92,7 @@ impl Liveness {
     }
 
     pub fn set_serving(&mut self, replica: u8, serving: bool) {
-        self.serving[usize::from(replica)] = serving;
+        self.serving[usize::from(replica)] = Some(serving);
     }
 
     pub fn silence(&self, replica: u8, now: Time) -> Duration {
@@ -128,7 +129,12 @@ impl Liveness {
 
     /// Live, and trusted for at least some channels.
     pub fn is_serving(&self, replica: u8, now: Time) -> bool {
-        self.serving[usize::from(replica)] && self.is_live(replica, now)
+        self.serving[usize::from(replica)] != Some(false) && self.is_live(replica, now)
+    }
+
+    /// The same, with no benefit of the doubt.
+    pub fn says_it_serves(&self, replica: u8, now: Time) -> bool {
+        self.serving[usize::from(replica)] == Some(true) && self.is_live(replica, now)
     }
 
     pub fn majority_live(&self, now: Time) -> bool {

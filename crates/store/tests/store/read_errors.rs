@@ -257,8 +257,9 @@ fn a_bad_sector_costs_the_records_their_own_block_and_the_store_its_trust() {
 #[test]
 fn a_start_waits_for_records_whose_index_cannot_be_read_until_they_read_or_are_deleted() {
     let (folders, model, file) = many_records();
-    let (part, last) = (within_data(&folders, &file), len(&file) as i64 - 1);
-    let said = run_child(&folders.config, &part, Errno::IO, last, (0, FOR_EVER));
+    // The engine never reads the last eight bytes.
+    let (part, trailer) = (within_data(&folders, &file), len(&file) as i64 - 9);
+    let said = run_child(&folders.config, &part, Errno::IO, trailer, (0, FOR_EVER));
     assert!(said.contains("the start still waits"), "{said}");
     assert_eq!(assert_keeps_its_records(&folders, &model), 0);
 
