@@ -9,7 +9,7 @@
 
 **Cause.** With no majority a node starts on its own folder's word, so that its unguarded channels work. The old host's folder is no copy, and nothing on it tells this start from a reboot. The same holds for a disk's image, and for a backup that is written over the folder's own files, as `cp` and `rsync` do.
 
-**Done.** A host that has once been refused, and [a copied folder](cln-restored-folder-starts-in-an-outage.md), now need a majority. The manual's move deletes the old folder.
+**Done.** A host that has once been refused at a start, and [a copied folder](cln-restored-folder-starts-in-an-outage.md), now need a majority. The manual's move deletes the old folder.
 
 **Left to try.** Ask whichever replicas answer for the last writer, since one that knows a later epoch is proof enough. With none, only refusing every close until the start is level would help, and a rightful node would then lose the HTLCs that expire in the outage.
 
