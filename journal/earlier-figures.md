@@ -44,7 +44,7 @@ For the top rate, the load rose every 6 s, and each step's first second is left 
 | 0.6.0 | 18, 17, 20 | 55, 65, 74 | 21,454, 20,793, 20,921 |
 | 9b197bac | 9.5, 15, 11 | 40, 55, 44 | 21,620, 20,962, 20,823 |
 
-[The scenes of scale](../docs/testing.md#scenes-of-scale) ran two at a time, on 16 cores each, and kept every promise:
+[The scenes of scale](../testing/scale/README.md) ran two at a time, on 16 cores each, and kept every promise:
 
 | scene | result |
 | --- | --- |
