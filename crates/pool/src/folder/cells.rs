@@ -1,6 +1,6 @@
 //! Making a cell, or taking in a cluster as one.
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{collections::BTreeSet, fs, os::unix::fs::symlink, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::ScriptBuf;
@@ -139,19 +139,30 @@ impl Folder {
             .with_context(|| format!("cannot link {}", own.display()))
     }
 
-    /// Tells every bundle of the other cells, of the hosts that its replicas may move to, and of the pool's marks.
-    pub(super) fn update_cells(&self) -> Result<()> {
-        let common = self.layout.cluster_file()?;
+    /// Tells every bundle of the other cells, of the hosts that its replicas may move to, and of the settings that all
+    /// cells share. Returns the bundles with a new setting that no host's or operator's bundle holds.
+    pub(super) fn update_cells(&self) -> Result<Vec<String>> {
+        let (common, mut changed) = (self.layout.cluster_file()?, Vec::new());
         for cell in &self.layout.cells {
             let home = self.cell(&cell.name);
-            let bundles = wire::members(&home)?.into_iter().map(|member| home.join(member.to_string()));
-            for path in bundles.map(|bundle| bundle.join(CLUSTER_FILE)).filter(|path| path.exists()) {
-                let mut file = ClusterFile::load(&path)?;
+            for member in wire::members(&home)? {
+                let path = home.join(member.to_string()).join(CLUSTER_FILE);
+                if !path.exists() {
+                    continue;
+                }
+                let before = ClusterFile::load(&path)?;
+                let mut file = before.clone();
                 if common.marks.is_some() {
                     (file.marks, file.mark_every) = (common.marks.clone(), common.mark_every);
                     file.bucket_keys_file.clone_from(&common.bucket_keys_file);
                 }
                 file.backup = common.backup.clone().or(file.backup);
+                if self.layout.settings.contains_key("close_script_nodes") {
+                    file.close_script_nodes.clone_from(&common.close_script_nodes);
+                }
+                if file != before && !matches!(member, Member::Replica(_) | Member::Operator) {
+                    changed.push(format!("{CELLS}/{}/{member}", cell.name));
+                }
                 for (index, (entry, slot)) in file.replicas.iter_mut().zip(&self.layout.slots).enumerate() {
                     let hosts = self.layout.hosts.iter().filter(|host| cell.hosts.contains(&host.name));
                     let hosts = hosts.filter(|host| host.zone == slot.zone);
@@ -160,7 +171,26 @@ impl Folder {
                 put(&path, &file.to_toml().map_err(|cause| anyhow!("{}: {cause}", path.display()))?)?;
             }
         }
-        make_siblings(&Vec::from_iter(self.layout.cells.iter().map(|cell| self.cell(&cell.name))))
+        make_siblings(&Vec::from_iter(self.layout.cells.iter().map(|cell| self.cell(&cell.name))))?;
+        Ok(changed)
+    }
+
+    /// The keys in which that cell's replicas differ from the pool's settings. A cell may well have its own limits or
+    /// sweep address, so those are not handed out.
+    pub fn own_settings(&self, cell: &Name) -> Result<BTreeSet<String>> {
+        let top = |file: ClusterFile| {
+            let mut table: toml::Table = file.to_toml().map_err(|cause| anyhow!(cause))?.parse()?;
+            table.retain(|key, _| !["chain", "replica"].contains(&key));
+            anyhow::Ok(table)
+        };
+        let (common, mut keys) = (top(self.layout.cluster_file()?)?, BTreeSet::new());
+        for member in Member::all().take(REPLICAS) {
+            let own = top(ClusterFile::load(&self.cell(cell).join(member.to_string()).join(CLUSTER_FILE))?)?;
+            keys.extend(
+                own.keys().chain(common.keys()).filter(|key| own.get(*key) != common.get(*key)).cloned(),
+            );
+        }
+        Ok(keys)
     }
 }
 

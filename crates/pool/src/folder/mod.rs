@@ -93,15 +93,15 @@ impl Folder {
         control::create_authority(&self.path.join(AUTHORITY))
     }
 
-    /// Renews the standbys, brings every bundle up to date, and returns the machines whose bundles have changed.
-    pub fn save(&mut self, running: Option<&Overview>) -> Result<BTreeSet<Name>> {
+    /// Renews the standbys, brings every bundle up to date, and names those that have changed.
+    pub fn save(&mut self, running: Option<&Overview>) -> Result<BTreeSet<String>> {
         standbys::renew(&mut self.layout, running);
         self.layout.check()?;
         self.layout.cluster_file()?;
         let text = toml::to_string(&self.layout)?;
         // First, so that no host gets a seed without a record of it.
         put(&self.path.join(LAYOUT_FILE), &text)?;
-        self.update_cells()?;
+        let of_cells = self.update_cells()?;
 
         let common = |bundle: &Path, name: &Name, serves| {
             anyhow::Ok(
@@ -129,7 +129,7 @@ impl Folder {
         }
         let operator = OPERATOR.parse()?;
         changed.extend(common(&self.operator(), &operator, None)?.then_some(operator));
-        Ok(changed)
+        Ok(changed.iter().map(Name::to_string).chain(of_cells).collect())
     }
 
     /// Gives the hosts what has changed in the cells' own folders, and returns those that got something.

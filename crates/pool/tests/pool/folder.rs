@@ -76,6 +76,24 @@ fn bundles_learn_of_new_cells_and_hosts_and_otherwise_stay_as_they_are() {
 }
 
 #[test]
+fn each_new_setting_reaches_the_bundles_that_are_named_or_is_named_itself() {
+    let dir = scratch();
+    drop(pool(dir.path(), 5, 1));
+    let (file, cell) = (dir.path().join(LAYOUT_FILE), name("cell0"));
+    let lines = r#"[settings]
+        close_script_nodes = ["node"]
+        backup = "https://s3.example/backups/pool"
+        exclude_after_s = 60"#;
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("[settings]", lines)).unwrap();
+    let mut folder = Folder::open(dir.path()).unwrap();
+    assert!(folder.save(None).unwrap().contains("cells/cell0/node"));
+    let replica = ReplicaConfig::load(&folder.host(&host(4)).join("cells/cell0/replica4")).unwrap();
+    assert_eq!(replica.cluster.close_script_nodes, ["node".to_owned()].into());
+    assert_eq!(folder.own_settings(&cell).unwrap(), ["exclude_after_s".to_owned()].into());
+    assert_eq!(folder.save(None).unwrap(), [].into());
+}
+
+#[test]
 fn a_bad_layout_is_refused_with_its_cause() {
     fn shared() -> ChainEntry {
         ChainEntry::new("http://btc.example:8332")

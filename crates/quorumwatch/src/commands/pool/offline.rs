@@ -211,6 +211,16 @@ impl At {
             true => say!("Every bundle was up to date.")?,
             false => say!("Copy the {} to their machines.", named("bundle", &changed))?,
         };
+        for cell in folder.layout().cells.iter().map(|cell| &cell.name) {
+            if let keys @ [_, ..] = &Vec::from_iter(folder.own_settings(cell)?)[..] {
+                crate::output::note(format_args!(
+                    "{cell} differs from [settings] in the {}. To change that, edit each cluster.toml in {}, and \
+                     run `pool renew`.",
+                    named("key", keys),
+                    folder.cell(cell).display()
+                ));
+            }
+        }
         Ok(outcome)
     }
 
