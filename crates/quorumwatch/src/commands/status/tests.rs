@@ -209,6 +209,10 @@ fn the_advice_fits_the_reason_for_waiting() {
     let mut full = statuses("dddtt");
     full.iter_mut().flatten().take(3).for_each(|status| status.disk.is_full = true);
     assert!(shown(&assess(full, None)).contains("Make room"));
+    let mut hung = statuses("ddddd");
+    hung[4].as_mut().unwrap().disk.is_hung = true;
+    let screen = shown(&assess(hung, None));
+    assert!(screen.contains("WAITING for replica 4") && !screen.contains("ends by itself"), "{screen}");
 }
 
 #[test]
