@@ -342,7 +342,7 @@ fn a_false_attest_is_undone_whichever_replicas_have_restarted() {
         // Three are lost, so not even the word that an image was alone helps.
         bench.decide(0, Decision::Dismiss { run: bench.status(0).recovery.run.unwrap() });
         bench.wait(2_000);
-        assert!(bench.close(0, A).is_err(), "{restarted:?}");
+        assert_eq!(bench.trusted(), NONE, "{restarted:?}");
         boot(&mut bench, &real);
         attest(&mut bench, &ALL);
         assert_eq!(bench.trusted(), NONE, "{restarted:?}");
