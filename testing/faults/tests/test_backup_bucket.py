@@ -73,3 +73,32 @@ def test_the_copy_outlasts_the_nodes_host_and_then_the_cluster(cleanup: ExitStac
     ruin.recover("--backup", url)
     ruin.require_swept(outputs)
     assert "bob@example.com:9735" in cluster.log("recover")
+
+
+def test_a_backup_of_two_parts_arrives_whole(cleanup: ExitStack) -> None:
+    server = Server(cleanup)
+    Bucket(cleanup, server)
+    assert server.call("PUT", f"/{BACKUPS}")[0] == 200
+    url = f"http://{server.address}/{BACKUPS}/ours"
+
+    def edit(cluster: Cluster) -> None:
+        for name in (NODE, "operator"):
+            file = cluster.bundle(name) / "cluster.toml"
+            file.write_text(f'backup = "{url}"\n{file.read_text()}')
+            give_keys(cluster.bundle(name))
+
+    cluster = Cluster(cleanup, edit=edit)
+    Channel(cluster)
+    until(lambda: cluster.command("backup", "verify", url).returncode == 0, "the first copy")
+    for channel in range(16_500):
+        cluster.writer.name_peer(channel, "x" * 500)
+    until(lambda: len(backup_of(cluster).read_text().splitlines()) == 16_502, "the names")
+    whole, folder = backup_of(cluster).read_bytes(), cluster.folder / "fetched"
+    assert len(whole) > 8 << 20
+
+    def has_arrived() -> bool:
+        shutil.rmtree(folder, ignore_errors=True)
+        cluster.must("backup", "fetch", url, folder)
+        return (folder / backup_of(cluster).name).read_bytes() == whole
+
+    until(has_arrived, "the whole copy")

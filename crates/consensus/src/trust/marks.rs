@@ -186,12 +186,14 @@ pub(crate) fn status(core: &Core, now: Time) -> MarkStatus {
 /// A store that is booted by mistake must leave the real disk its mark, so a claim waits until nothing else is lacking.
 fn may_mark(core: &Core) -> bool {
     let is_wanted = core.trusted.lack() == Some(Lack::Claims) || core.trusted.has(Evidence::Exact);
-    let is_own = core.marks.passed == Some(true) && core.image.tokens.is_proven && !is_wholly_lost(core);
+    // Images from before a lapse pass until the object changes.
+    let is_worth_it = core.image.tokens.is_proven || core.marks.is_stopping;
+    let is_own = core.marks.passed == Some(true) && is_worth_it && !is_wholly_lost(core);
     core.trusted.everything()
         || core.marks.owes_last()
         // The real disk lacks what this store has voted for since.
         || (was_an_image(core) && core.image.meta.last_vote > core.marks.last_vote)
-        || (is_own && (may_have_voted(core) || (is_wanted && !vouching(core).is_vouched())))
+        || (is_own && (may_have_voted(core) || (is_wanted && vouching(core) == Vouching::Passes)))
 }
 
 /// A store that is doubted while it runs has votes that no mark tells of yet.

@@ -462,6 +462,23 @@ fn the_last_mark_is_tried_until_it_lands() {
 }
 
 #[test]
+fn a_store_that_has_lapsed_halfway_through_its_rejoin_owes_a_last_mark_too() {
+    let mut bench = marking();
+    crate::values::put(&mut bench, 0, 1, b"on the second page").unwrap();
+    bench.pass_only(|_, _, message| {
+        !matches!(&message.body, Body::Request(Request::Page { scope: Scope::From(id), .. }) if id.is_value())
+    });
+    bench.start(2, Condition::Unproven);
+    bench.wait_until(|bench| matches!(bench.status(2).trust, Trust::Doubted { channels_trusted: 1.., .. }));
+    bucket(&mut bench).health = Health::Down;
+    bench.wait(11_000);
+    assert!(bench.status(2).trust != Trust::Trusted && bench.status(2).recovery.marks.is_unproven);
+    assert_eq!(stop_for(&mut bench, 500), 0);
+    bucket(&mut bench).health = Health::Sound;
+    assert_eq!(stop_for(&mut bench, 300), 5);
+}
+
+#[test]
 fn a_stop_that_waits_in_vain_for_the_bucket_lapses_no_mark() {
     let mut bench = marking();
     bucket(&mut bench).health = Health::Down;
