@@ -462,6 +462,20 @@ fn a_blind_wallet_far_under_its_insurance_is_not_spent_on_the_first_claims() {
     assert_eq!(debts.won(&mut world), 10);
 }
 
+#[test]
+fn a_blind_close_and_its_claim_pay_no_more_than_their_htlc() {
+    let mut world = world_at(2, &[250_000; 20]);
+    let nodes = NodeSettings { block_stats: false, ..NodeSettings::default() };
+    replicas().for_each(|replica| world.chain.set_node(replica, nodes));
+    let debts = Debts::new(&mut world, 1, 60_000, 25);
+    world.wait(2_000);
+    (0..23).for_each(|_| drop(world.chain.mine()));
+    world.wait(15_000);
+    assert_eq!(debts.won(&mut world), 1);
+    let paid_sat = world.fees_and_anchors().0;
+    open_bug::expect_failure!("blind-close-pays-more-than-its-htlc", paid_sat, right: 0..=54_000, today: 60_000..=85_000);
+}
+
 /// The insured rate has risen with the estimates, and the wallet has not.
 #[test]
 fn blind_claims_bid_no_more_than_a_wallet_that_was_filled_in_a_calm_can_pay() {

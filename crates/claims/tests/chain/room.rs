@@ -59,3 +59,49 @@ fn a_split_that_admission_waits_for_does_not_wait_for_the_estimates() {
     world.mine_slowly_to(world.height() + 3);
     assert!(is_forwarded(&mut world, 0, 1_000_000));
 }
+
+/// The manual asks 1,706,250 sat for these.
+#[test]
+fn forwards_on_the_same_channels_pay_once_for_their_free_slots() {
+    let mut world = world_at(2, &[Reserve::COIN_SAT; 10]);
+    let [incoming, onward] = [(); 2].map(|()| world.open_limited_to(50));
+    let is_made = |count: &u32| {
+        let htlcs = |direction, blocks| {
+            Vec::from_iter((0..*count).map(|one| world.htlc(direction, one, 1_000_000, blocks + one)))
+        };
+        let (received, offered) = (htlcs(Received, 440), htlcs(Offered, 400));
+        world.carry(incoming, &received).unwrap();
+        world.wait(3_000);
+        cause(world.carry(onward, &offered)).is_none()
+    };
+    let made = (1..=5).take_while(is_made).count();
+    open_bug::expect_failure!("free-slots-count-twice", made, right: 5, today: 1);
+}
+
+#[test]
+fn the_recommended_wallet_admits_a_lone_forward_beside_thirty_nodes() {
+    let mut world = world_at(2, &vec![Reserve::COIN_SAT; Reserve::recommended(60).coins]);
+    for node in (0..30).rev() {
+        world.act_as(NodeId(node));
+        (0..2).for_each(|_| _ = world.open_limited_to(50));
+    }
+    world.wait(3_000);
+    let is_made = is_forwarded(&mut world, 0, 1_000_000);
+    open_bug::expect_failure!("recommended-wallet-ignores-nodes", is_made, right: true, today: false);
+}
+
+#[test]
+fn one_payers_small_forwards_leave_room_for_anothers_large_one() {
+    let mut world = world_at(2, &[Reserve::COIN_SAT; 10]);
+    let [payer, onward] = [(); 2].map(|()| world.open_limited_to(50));
+    let [received, offered] = [(Received, 1_000), (Offered, 900)].map(|(direction, blocks)| {
+        Vec::from_iter((1..=50).map(|one| world.htlc(direction, one, 12_000, blocks + one)))
+    });
+    world.carry(payer, &received).unwrap();
+    world.wait(2_000);
+    let held = (1..=50).take_while(|count| cause(world.carry(onward, &offered[..*count])).is_none()).count();
+    world.carry(payer, &received[..held]).unwrap();
+    world.await_split();
+    let is_made = is_forwarded(&mut world, 0, 500_000);
+    open_bug::expect_failure!("one-payer-stops-large-forwards", is_made, right: true, today: false);
+}
