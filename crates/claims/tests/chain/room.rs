@@ -86,8 +86,8 @@ fn the_recommended_wallet_admits_a_lone_forward_beside_thirty_nodes() {
         (0..2).for_each(|_| _ = world.open_limited_to(50));
     }
     world.wait(3_000);
-    let is_made = is_forwarded(&mut world, 0, 1_000_000);
-    open_bug::expect_failure!("recommended-wallet-ignores-nodes", is_made, right: true, today: false);
+    let made = u32::from(is_forwarded(&mut world, 0, 1_000_000));
+    open_bug::expect_failure!("recommended-wallet-ignores-nodes", made, right: 1, today: 0);
 }
 
 #[test]
@@ -102,6 +102,6 @@ fn one_payers_small_forwards_leave_room_for_anothers_large_one() {
     let held = (1..=50).take_while(|count| cause(world.carry(onward, &offered[..*count])).is_none()).count();
     world.carry(payer, &received[..held]).unwrap();
     world.await_split();
-    let is_made = is_forwarded(&mut world, 0, 500_000);
-    open_bug::expect_failure!("one-payer-stops-large-forwards", is_made, right: true, today: false);
+    let made = u32::from(is_forwarded(&mut world, 0, 500_000));
+    open_bug::expect_failure!("one-payer-stops-large-forwards", made, right: 1, today: 0);
 }
