@@ -1,5 +1,6 @@
 """Replicas move to other hosts under load, by hand or as a pool's agents would move them."""
 
+import shutil
 from contextlib import ExitStack
 
 import pytest
@@ -263,3 +264,14 @@ def test_a_zone_that_reboots_before_a_successor_has_rejoined_comes_back_by_itsel
     require(not until(verdict, "the verdict")["awaiting_replace"], "the cluster waits for the operator")
     cluster.wait_until_ready()
     load.finish(may_fail=True)
+
+
+def test_two_moves_that_no_replica_answers_give_two_generations(cluster: Cluster) -> None:
+    backup = shutil.copytree(
+        cluster.bundle(4), cluster.folder / "copy", ignore=shutil.ignore_patterns("data")
+    )
+    cluster.kill(*ALL)
+    for generation in (1, 2):
+        said = cluster.must("move", "4", "--to", cluster.free_address(), "--bundle", str(backup))
+        assert f"generation {generation} of" in said
+        assert "No majority answers" in said

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 use anyhow::{Context, bail, ensure};
 use client::Decision;
 use client::Operator;
-use quorum::{Greeting, Tenancy};
+use quorum::{Greeting, MAJORITY, Tenancy};
 use tokio::time::{Instant, sleep};
 use wire::{CLUSTER_FILE, ClusterFile, Credentials, Dialer, HostPort, Identity, Member};
 
@@ -71,7 +71,7 @@ pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
     );
     let operator = connect(&args.bundle).await?;
     // The greetings bring the newest roster.
-    operator.status().await;
+    let is_answered = operator.status().await.iter().flatten().count() >= MAJORITY;
     let (path, roster) = (folder.join(CLUSTER_FILE), operator.directory().roster());
     let mut file = ClusterFile::load(&path)?.following(&roster);
     let entry = &mut file.replicas[usize::from(replica)];
@@ -88,7 +88,9 @@ pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
     let everywhere = entry.listen.filter(|bound| bound.ip().is_unspecified());
     entry.listen = args.listen.or(everywhere.map(|bound| SocketAddr::new(bound.ip(), args.to.port())));
     entry.metrics = args.metrics.or(entry.metrics);
-    let generation = roster.placement(replica).generation + 1;
+    // With nobody to ask, the successor of the last move may have been accepted since.
+    let holder = roster.placement(replica).generation;
+    let generation = 1 + if is_answered { holder } else { entry.generation };
     (entry.generation, entry.address) = (generation, args.to.clone());
     file.save(&path).context("nothing was changed")?;
     operator.directory().save();
@@ -99,8 +101,9 @@ pub async fn prepare(args: MoveArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     say!("Install it there, start it on an empty store, and run `quorumwatch status --wait 600`.")?;
-    match drain(&operator, replica, generation - 1).await {
+    match drain(&operator, replica, holder).await {
         true => say!("The old replica serves until the other four have accepted that one, and then exits.")?,
+        false if !is_answered => say!("No majority answers here. If the old replica runs, stop it first.")?,
         false => say!("The old replica did not agree to give way. If it runs, stop it first.")?,
     };
     Ok(())
