@@ -161,6 +161,10 @@ impl Driver {
         _ = std::thread::Builder::new().spawn(move || drop(machine));
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.state.lock().machine.is_removed()
+    }
+
     pub fn is_fenced(&self) -> bool {
         *self.fenced.borrow()
     }

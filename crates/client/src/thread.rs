@@ -167,6 +167,10 @@ impl Handle {
         self.fenced.clone().wait_for(|fenced| *fenced).await.map_or(Error::Stopped, |_| Error::Fenced)
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.driver.upgrade().is_some_and(|driver| driver.is_removed())
+    }
+
     pub fn fence(&self) -> watch::Receiver<bool> {
         self.fenced.clone()
     }

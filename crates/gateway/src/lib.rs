@@ -20,8 +20,8 @@ mod uncancellable;
 use std::time::Duration;
 
 use anyhow::Context;
-use client::{ClientConfig, ConnectError, Connecting, Error, Tenure, Writer};
-use tokio::net::TcpListener;
+use client::{ClientConfig, ConnectError, Connecting, Error, Refusal, Tenure, Writer};
+use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 use tracing::{error, info, warn};
 use wire::Credentials;
@@ -74,8 +74,9 @@ pub async fn serve(
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let gateway =
-        pb::gateway_server::GatewayServer::new(service::Service::new(writer.clone(), connecting.clone()));
+    let obstacle = watch::Sender::new(Refusal::NoMajority);
+    let service = service::Service::new(writer.clone(), obstacle.subscribe(), connecting.clone());
+    let gateway = pb::gateway_server::GatewayServer::new(service);
     let routes = Routes::new(gateway.max_decoding_message_size(MAX_REQUEST_BYTES))
         .add_service(health)
         .add_service(reflection().build_v1()?.max_decoding_message_size(MAX_REFLECTION_BYTES))
@@ -86,9 +87,13 @@ pub async fn serve(
     let threads = threads::Threads::start()?;
     let troubles = std::sync::Arc::new(troubles::Troubles::default());
     let write = async {
-        let connected = take_over(&connecting, tenure, mark).await?;
+        let connected = take_over(&connecting, tenure, mark, &obstacle).await?;
         if let Ok(writer) = writer.get_or_init(|| connected) {
             health::follow(&reporter, writer).await;
+            if writer.is_removed() {
+                error!("this node has been removed from the cluster, so its gateway refuses every call");
+                return std::future::pending().await;
+            }
         }
         error!(
             "the cluster has another writer, so this gateway refuses every call. To make it the writer, \
@@ -119,11 +124,15 @@ async fn take_over(
     connecting: &Connecting,
     tenure: &Tenure,
     mark: u32,
+    obstacle: &watch::Sender<Refusal>,
 ) -> anyhow::Result<Result<Writer, Error>> {
     let mut reported = String::new();
     loop {
         match connecting.connected().await {
             Err(error) if is_transient(&error) => {
+                if let ConnectError::Cluster { cause: Error::Refused(refusal), .. } = &error {
+                    obstacle.send_replace(refusal.clone());
+                }
                 if reported != error.to_string() {
                     reported = error.to_string();
                     warn!(%error, "waiting for the cluster");

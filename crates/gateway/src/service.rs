@@ -15,6 +15,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use quorum::MAX_FACTS;
+use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 
 use crate::{
@@ -40,14 +41,22 @@ pub(crate) type Seat = Arc<OnceLock<Result<Writer, Error>>>;
 #[derive(Clone)]
 pub(crate) struct Service {
     writer: Seat,
+    /// Why the seat is empty.
+    obstacle: watch::Receiver<Refusal>,
     connecting: Connecting,
     turns: Arc<Turns>,
     tickets: Arc<Tickets>,
 }
 
 impl Service {
-    pub fn new(writer: Seat, connecting: Connecting) -> Self {
-        Self { writer, turns: Arc::new(Turns::new()), tickets: Arc::new(Tickets::new()), connecting }
+    pub fn new(writer: Seat, obstacle: watch::Receiver<Refusal>, connecting: Connecting) -> Self {
+        Self {
+            writer,
+            obstacle,
+            turns: Arc::new(Turns::new()),
+            tickets: Arc::new(Tickets::new()),
+            connecting,
+        }
     }
 
     pub async fn save_update(&self, call: &Call, request: pb::UpdateRequest) -> Result<pb::Saved, Status> {
@@ -92,10 +101,14 @@ impl Service {
     }
 
     fn writer(&self) -> Result<&Writer, Status> {
-        let seated = self.writer.get().ok_or_else(|| refused(Refusal::NoMajority))?;
+        let seated = self.writer.get().ok_or_else(|| refused(self.obstacle.borrow().clone()))?;
         let writer = seated.as_ref().map_err(|error| status(error.clone()))?;
         // Some calls are answered without the writer, and a replaced gateway must answer none.
-        writer.finished().now_or_never().map_or(Ok(writer), |error| Err(status(error)))
+        match writer.finished().now_or_never() {
+            None => Ok(writer),
+            Some(_) if writer.is_removed() => Err(refused(Refusal::NodeRemoved)),
+            Some(error) => Err(status(error)),
+        }
     }
 }
 

@@ -156,13 +156,13 @@ impl Errands {
         self.end(link, id, result);
     }
 
-    pub fn fence(&mut self, link: &mut Link) {
+    pub fn fence(&mut self, link: &mut Link, error: &Error) {
         for id in self.errands.keys().copied().collect::<Vec<_>>() {
-            self.end(link, id, Err(Error::Fenced));
+            self.end(link, id, Err(error.clone()));
         }
         while let Some(Waiting { ticket, channel, .. }) = self.closes.next() {
             self.closes.leave(channel);
-            link.finish(ticket, Err(Error::Fenced));
+            link.finish(ticket, Err(error.clone()));
         }
     }
 

@@ -171,14 +171,14 @@ impl Queries {
         sets.into_iter().for_each(|(ticket, set)| self.begin(link, ticket, set.channel, Request::Facts(set)));
     }
 
-    pub fn fence(&mut self, link: &mut Link) {
+    pub fn fence(&mut self, link: &mut Link, error: &Error) {
         self.vouching
             .end_all(link)
             .into_iter()
-            .for_each(|(ticket, _)| link.finish(ticket, Err(Error::Fenced)));
+            .for_each(|(ticket, _)| link.finish(ticket, Err(error.clone())));
         for (id, query) in mem::take(self).queries {
             link.tracker.end(id);
-            link.finish(query.ticket, Err(Error::Fenced));
+            link.finish(query.ticket, Err(error.clone()));
         }
     }
 

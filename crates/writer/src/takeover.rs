@@ -87,6 +87,10 @@ impl Takeover {
         if let Stage::Fenced(error) = &self.stage { Some(error.clone()) } else { None }
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.highest_seen == Epoch::LAST || self.ending() == Some(Refusal::NodeRemoved.into())
+    }
+
     pub fn awaits(&self, id: u64) -> bool {
         matches!(self.stage, Stage::Asking(asked, _) if asked == id)
     }
@@ -112,7 +116,10 @@ impl Takeover {
     pub fn hear_of_writer(&mut self, link: &Link, announced: Epoch) {
         match link.epoch {
             _ if self.is_fenced() => {}
-            Some(mine) if mine.is_fenced_by(announced) => self.fence(Error::Fenced),
+            Some(mine) if mine.is_fenced_by(announced) => {
+                self.highest_seen = self.highest_seen.max(announced);
+                self.fence(Error::Fenced)
+            }
             None if announced == Epoch::LAST => self.fence(Refusal::NodeRemoved.into()),
             // A replica may have heard of a writer whose epoch it has not promised.
             None => self.highest_seen = self.highest_seen.max(announced),

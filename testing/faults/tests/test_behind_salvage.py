@@ -320,3 +320,23 @@ def test_our_secret_among_the_peers_trips_the_images(cluster: Cluster) -> None:
         )
     await_salvage(cluster)
     require_nothing_revoked(channel)
+
+
+def test_a_gateway_that_restarts_is_told_that_the_cluster_is_behind(cluster: Cluster) -> None:
+    channel = Channel(cluster)
+    back_up_all(cluster)
+    channel.update(4_100_000)
+    channel.update(4_200_000)
+    restore_unnoticed(cluster)
+    peer_proves_the_loss(channel)
+    cluster.end("gateway")
+    cluster.spawn("gateway", "gateway", "--dir", cluster.bundle(NODE), "--listen", cluster.gateway_address)
+
+    def is_told() -> bool:
+        with pytest.raises(quorumwatch.Error) as failure:
+            cluster.writer.read(channel.id)
+        return (
+            isinstance(failure.value, quorumwatch.Refused) and failure.value.cause == pb.CAUSE_CLUSTER_BEHIND
+        )
+
+    until(is_told, "the true cause")

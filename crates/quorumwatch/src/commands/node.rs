@@ -78,7 +78,9 @@ pub async fn run(Args { action, dir, cell }: Args) -> anyhow::Result<()> {
 async fn connect(dir: &Path) -> anyhow::Result<Operator> {
     let config = ClientConfig::load(&crate::operator::bundle_at(dir))
         .context("--dir must name the folder that `init` made")?;
-    Ok(Operator::connect(&config).await?)
+    let operator = Operator::connect(&config).await?;
+    super::status::ensure_not_removed(&config, &operator).await?;
+    Ok(operator)
 }
 
 async fn list(dir: &Path, json: bool) -> anyhow::Result<()> {

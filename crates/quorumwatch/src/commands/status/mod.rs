@@ -102,7 +102,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Its refusals would otherwise pass for silence.
-async fn ensure_not_removed(config: &wire::ClientConfig, operator: &client::Operator) -> anyhow::Result<()> {
+pub(super) async fn ensure_not_removed(
+    config: &wire::ClientConfig,
+    operator: &client::Operator,
+) -> anyhow::Result<()> {
     if config.identity.member.node().is_some() && operator.status().await.iter().any(Option::is_none) {
         let removed = client::Error::Refused(client::Refusal::NodeRemoved);
         let answers = join_all(quorum::replicas().map(|replica| operator.status_of(replica))).await;
