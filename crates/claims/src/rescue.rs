@@ -80,7 +80,7 @@ impl Rescue {
     pub fn new(signer: Signer, records: Records, known_by_id: &[ChannelName]) -> Self {
         let signer = Arc::new(signer.that_takes_no_certificate());
         let (mut engine, mut by_hash) = (Engine::new(0, &signer, Time::ZERO), BTreeSet::new());
-        engine.keeps_reserve = false;
+        engine.is_rescue = true;
         let own_keys = known_by_id.iter().map(|id| PaymentKey::Own(*id));
         Arc::make_mut(&mut engine.strays.scripts)
             .extend(own_keys.map(|key| (signer.payment_script(key), key)));
@@ -194,13 +194,15 @@ impl Rescue {
         let (height, cases) = (engine.tracker.height(), || channels.cases.values());
         let heights =
             cases().map(|case| case.spend.height).chain(self.confirmed.values().map(|claim| claim.height));
-        let mut unexplained = Vec::new();
+        // Both ends of a channel may be ours, and then two cases have one close.
+        let mut unexplained = BTreeMap::new();
         for (case, outpoint) in cases().flat_map(|case| case.unlisted().map(move |outpoint| (case, outpoint)))
         {
             match case.fates.get(&outpoint)? {
                 Fate::Unknown => return None,
                 Fate::Unspent => {
-                    unexplained.push(case.spend.transaction.output[outpoint.vout as usize].value.to_sat())
+                    let output = &case.spend.transaction.output[outpoint.vout as usize];
+                    unexplained.insert(outpoint, output.value.to_sat());
                 }
                 Fate::Spent(_) => {}
             }
@@ -208,14 +210,15 @@ impl Rescue {
         let (swept_sat, fees_sat) = (self.own_channels().filter_map(|id| self.swept_whole(id)))
             .chain(self.confirmed.values().map(|claim| (claim.swept_sat, claim.fee_sat.unwrap_or(0))))
             .fold((0, 0), |sums, (swept_sat, fee_sat)| (sums.0 + swept_sat, sums.1 + fee_sat));
+        let with_unknown_htlcs = cases().filter(|case| has_unknown_htlcs(case));
         Some(Progress {
             height,
             open: channels.index.len() - cases().len(),
             unfunded: channels.index.len() - engine.funded_channels(),
             closed: cases().len(),
-            with_unknown_htlcs: cases().filter(|case| has_unknown_htlcs(case)).count(),
+            with_unknown_htlcs: BTreeSet::from_iter(with_unknown_htlcs.map(|case| case.spend.txid)).len(),
             unexplained: unexplained.len(),
-            unexplained_sat: unexplained.iter().sum(),
+            unexplained_sat: unexplained.values().sum(),
             strays: self.confirmed.values().filter(|claim| claim.kind == TransactionKind::StraySweep).count(),
             undecided: engine.undecided().count(),
             claims: engine.unclaimed(),

@@ -179,3 +179,57 @@ def test_restored_stores_sweep_an_added_nodes_channel_that_they_never_knew(clust
     found_in_block = peer_closes(late)
     cluster.chain.mine(5)
     require(cluster.offers_claim(found_in_block), "a later balance is not swept")
+
+
+def test_a_removed_node_is_told_so_by_its_gateway_and_by_each_command(cluster: Cluster) -> None:
+    paris = cluster.add_node("paris")
+    channel = Channel(paris)
+    cluster.node_command("remove", "paris", "--yes").check_returncode()
+    until(lambda: "has been removed" in paris.log(paris.gateway), "the gateway to learn it")
+    with pytest.raises(quorumwatch.Refused, match="removed"):
+        channel.update(1_000_000)
+    # Which answer comes first is a race.
+    for words in [["node", "list"], ["close", f"{channel.id:016x}"]] * 10:
+        command = [PROGRAM, *words, "--dir", str(cluster.bundle("paris"))]
+        done = subprocess.run(command, check=False, capture_output=True, text=True, timeout=PATIENCE)
+        assert "removed" in done.stdout + done.stderr
+
+
+def test_recover_counts_what_is_left_between_two_nodes_once(cluster: Cluster) -> None:
+    paris = cluster.add_node("paris")
+    ends = BothEnds(paris, cluster)
+    until(lambda: cluster.writer.may_forward() is None and paris.writer.may_forward() is None, "the chain")
+    ends.update(2_000_000, [Htlc(OUT, 200_000, 900), Htlc(OUT, 150_000, 900)])
+    backups = [backup_with(node, 1) for node in (paris, cluster)]
+    paris.writer.close(ends.keys[0].channel)
+    until(lambda: cluster.chain.waiting(ends.funding), "the close")
+    cluster.end(paris.gateway)
+    ruin = Ruin(cluster)
+    cluster.chain.mine(150)
+    ruin.recover("--backup", backups[0], "--backup", backups[1])
+
+    def has_ended() -> bool:
+        cluster.chain.mine()
+        return ruin.process.poll() == 0
+
+    until(has_ended, "its end")
+    assert "Left: 2 outputs of 350,000 sat" in cluster.log("recover")
+
+
+def test_a_foreign_line_in_one_backup_stops_no_recovery(cluster: Cluster) -> None:
+    paris = cluster.add_node("paris")
+    both = [Channel(cluster), Channel(paris)]
+    backups = [backup_with(node, 1) for node in (cluster, paris)]
+    cluster.end(paris.gateway)
+    ruin = Ruin(cluster)
+    texts = [file.read_text() for file in backups]
+    for file, text, other in zip(backups, texts, reversed(texts), strict=True):
+        file.write_text(
+            text + next(it for it in other.splitlines(keepends=True) if it.startswith("channel "))
+        )
+    balances = [peer_closes(channel) for channel in both]
+    cluster.chain.mine(2)
+    ruin.recover("--backup", backups[0], "--backup", backups[1])
+    until(lambda: ruin.process.poll() is not None or all(map(cluster.chain.waiting, balances)), "the sweeps")
+    assert all(map(cluster.chain.waiting, balances))
+    assert cluster.log("recover").count("whose keys are not its node's") == 2

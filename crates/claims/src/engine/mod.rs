@@ -58,8 +58,8 @@ pub struct Engine {
     pub(crate) listings: Listings,
     /// The cluster is proven to have lost updates, so any commitment of ours may be revoked.
     pub(crate) is_cluster_behind: bool,
-    /// Whether fee coins are made ready for closes from our side.
-    pub(crate) keeps_reserve: bool,
+    /// A rescue makes no fee coins ready for closes from our side, and its history never grows.
+    pub(crate) is_rescue: bool,
     /// Whether it takes the funding outputs of channels between our own nodes, as only a rescue may.
     pub(crate) sweeps_own_channels: bool,
     reporter: Reporter,
@@ -118,7 +118,7 @@ impl Engine {
             chronicle: Chronicle::default(),
             listings: Listings::default(),
             is_cluster_behind: false,
-            keeps_reserve: true,
+            is_rescue: false,
             sweeps_own_channels: false,
             reporter: Reporter::default(),
             looks: BTreeMap::new(),

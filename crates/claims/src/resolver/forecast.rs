@@ -258,7 +258,7 @@ impl Engine {
         let ahead = if looks_ahead { 2 * self.idle_channels() } else { 0 };
         let wanted = (pending + ahead).min(Reserve::SPARE_COINS - 1).max(pending) + 1;
         let is_calm = !exposure.has_last_block_in(height + 1..height + RECEIVED_LEAD + 2);
-        (self.keeps_reserve && wanted > 1 && is_calm).then(|| {
+        (!self.is_rescue && wanted > 1 && is_calm).then(|| {
             let held_sat = self.wallet.can_pay(self.forecast.going_rate()).to_sat();
             let mean_sat = sums.insured_sat.min(held_sat) * 100 / Prices::TO_WIN_PERCENT / wanted;
             let claim_sat = rates.insured.claim_sat(u64::MAX, true);

@@ -186,6 +186,14 @@ impl Engine {
         })
     }
 
+    /// Each reading holds the sweeps up. A rescue's history never grows, though a cheat's rows may become readable.
+    fn is_read_for_good(&self, id: ChannelName) -> bool {
+        let held = self.channels.cases.get(&id).zip(self.channels.index.get(id)).filter(|_| self.is_rescue);
+        held.is_some_and(|(case, record)| {
+            case.read_against == Vetting::TrustedMajority && case.spender(record) != Some(Spender::Revoked)
+        })
+    }
+
     /// The view has been merged into the record.
     pub(crate) fn reviewed(&mut self, id: ChannelName, view: Option<&Channel>, trusted: bool) {
         self.tracker.reviews.running -= 1;
@@ -205,7 +213,7 @@ impl Engine {
         }
 
         let Some(view) = view else { return self.leave_alarm_to_trusted_peers(id) };
-        if self.channels.incomplete.contains(&id) {
+        if self.channels.incomplete.contains(&id) && !self.is_read_for_good(id) {
             self.identify_again(id);
             self.read_missed_history(id);
         }

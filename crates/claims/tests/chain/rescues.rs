@@ -1,10 +1,12 @@
 //! One engine on what is left of a cluster's records.
 
+use std::cell::Cell;
+
 use bitcoin::{OutPoint, Transaction};
-use channel::ChannelName;
 use channel::Direction::{self, Offered, Received};
+use channel::{ChannelName, HistoryRow};
 use counterparty::Routed;
-use quorum::{Channel, Fact, Time};
+use quorum::{Channel, Fact, History, Place, Time};
 use quorumwatch_claims::{Records, Report, Rescue, SimulatedNode};
 use signer::{Seed, Signer};
 
@@ -16,6 +18,20 @@ struct Recovery {
     rescue: Rescue,
     reports: Vec<Report>,
     now: Time,
+    history_reads: Cell<u32>,
+}
+
+struct Counted<'a>(&'a dyn History, &'a Cell<u32>);
+
+impl History for Counted<'_> {
+    fn rows_from(&self, channel: ChannelName, from: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+        self.1.update(|reads| reads + 1);
+        self.0.rows_from(channel, from, max_htlcs)
+    }
+
+    fn rows_back(&self, channel: ChannelName, through: Place, max_htlcs: usize) -> Vec<HistoryRow> {
+        self.0.rows_back(channel, through, max_htlcs)
+    }
 }
 
 impl Recovery {
@@ -24,7 +40,12 @@ impl Recovery {
         let signer = Signer::new(&Seed([7; 32]), 0, world.signer().sweep_script().into());
         let mut records = Records::default();
         stored.iter().for_each(|record| records.add_stored(&signer, record));
-        Self { rescue: Rescue::new(signer, records, &[]), reports: Vec::new(), now: Time::ZERO }
+        Self {
+            rescue: Rescue::new(signer, records, &[]),
+            reports: Vec::new(),
+            now: Time::ZERO,
+            history_reads: Cell::new(0),
+        }
     }
 
     /// It runs for a while before each block.
@@ -33,7 +54,10 @@ impl Recovery {
             for _ in 0..300 {
                 self.now += Time::from_millis(10);
                 let tasks = self.rescue.tick(self.now, self.reports.drain(..)).tasks;
-                let (node, disk) = (SimulatedNode::new(Some(&mut world.chain)), &world.machines[0].disk);
+                let (node, disk) = (
+                    SimulatedNode::new(Some(&mut world.chain)),
+                    &Counted(&world.machines[0].disk, &self.history_reads),
+                );
                 self.reports
                     .extend(tasks.into_iter().map(|task| task.run(self.rescue.signer(), disk, &node)));
             }
@@ -231,4 +255,22 @@ fn a_recovery_is_not_finished_while_a_preimage_could_still_give_it_an_htlc() {
         (progress.is_idle(), progress.is_finished())
     });
     assert_eq!((before, after), ((true, false), (true, true)));
+}
+
+/// Each reading holds the sweeps up, and a static backup explains no close.
+#[test]
+fn a_close_that_no_record_explains_is_not_read_again_with_each_block() {
+    let mut world = World::new();
+    let id = world.open();
+    world.mine(2);
+    let stored = [record(&mut world, id)];
+    let received = payment(&world, Received, 200);
+    let theirs = add(&mut world, id, received);
+    let mut recovery = Recovery::new(&mut world, &stored);
+    world.give_to_miner([theirs.tx]);
+    world.mine(1);
+    recovery.mine(&mut world, 3);
+    assert!(recovery.history_reads.take() > 0);
+    recovery.mine(&mut world, 3);
+    assert_eq!(recovery.history_reads.get(), 0);
 }
