@@ -81,6 +81,33 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{node_id="a"}', value: 1}]
 
+  - name: a lone node with channels pages, though it was never seen connected
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_trusted{instance="r0"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r1"}', values: 1x9}
+      - {series: 'quorumwatch_trusted{instance="r2"}', values: 1x9}
+      - {series: 'quorumwatch_node_connected{instance="r0"}', values: 0x9}
+      - {series: 'quorumwatch_node_writer_connected{instance="r0",node_id="a"}', values: 0x9}
+      - {series: 'quorumwatch_node_channels_open{instance="r0",node_id="a"}', values: 5x9}
+    promql_expr_test:
+      - expr: count by (node_id) (ALERTS{alertstate="firing", alertname="QuorumwatchNodeGone"})
+        eval_time: 3m
+        exp_samples: [{labels: '{node_id="a"}', value: 1}]
+
+  - name: an unordered close is told, though no counter was seen to rise
+    interval: 1m
+    input_series:
+      - {series: 'quorumwatch_unordered_close_lately{instance="r0",reason="funding_spent"}', values: 1x3 0x5}
+      - {series: 'quorumwatch_unordered_close_lately{instance="r1",reason="funding_spent"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (reason) (ALERTS{alertstate="firing", alertname="QuorumwatchUnorderedClose"})
+        eval_time: 2m
+        exp_samples: [{labels: '{reason="funding_spent"}', value: 1}]
+      - expr: ALERTS{alertname="QuorumwatchUnorderedClose"}
+        eval_time: 6m
+        exp_samples: []
+
   - name: one node of several that is cut off from a zone has no spare, and is stopped by a hung disk
     interval: 1m
     input_series:

@@ -35,7 +35,7 @@ groups:
           summary: Only {{ $value }} of 5 replicas are up, connected, trusted and able to write, so updates or closes are waiting.
           action: Run `quorumwatch status`. It names the replicas to bring back.
 
-      # A node that has stopped looks the same. A cluster that has had none for an hour is taken to be idle.
+      # A node that has stopped looks the same. After an hour, NodeGone pages for each one that has channels.
       - alert: QuorumwatchNodeCutOff
         expr: >
           quorumwatch:replicas_saving_for_node < 3
@@ -270,7 +270,7 @@ groups:
 
       # One replica alone may be copying old closes into an empty store.
       - alert: QuorumwatchUnorderedClose
-        expr: count by (cluster, reason) (increase(quorumwatch_unordered_closes_total[30m]) > 0) >= 2
+        expr: count by (cluster, reason) (quorumwatch_unordered_close_lately == 1) >= 2
         labels: {severity: ticket}
         annotations:
           summary: "A channel was forced to close, and nobody here ordered that. The reason is {{ $labels.reason }}."
@@ -418,7 +418,8 @@ groups:
       - alert: QuorumwatchNodeGone
         expr: >
           quorumwatch:replicas_saving_for_each_node < 3
-          and on (cluster) quorumwatch:replicas_saving_for_node >= 3
+          and on (cluster) quorumwatch:trusted_replicas >= 3
+          unless on (cluster) ALERTS{alertname="QuorumwatchNodeCutOff"}
         for: 1m
         labels: {severity: page}
         annotations:

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use channel::ChannelName;
-use quorum::{Channel, Confirmed, ConfirmedClose, Origin, Spender};
+use quorum::{Cause, Channel, Confirmed, ConfirmedClose, Origin, Spender};
 
 use crate::engine::Engine;
 
@@ -50,6 +50,19 @@ struct Logged {
 }
 
 impl Engine {
+    /// The cause, if this is the first word of a forced close.
+    pub fn forced_by(&self, id: ChannelName, milestone: &Milestone) -> Option<Cause> {
+        match milestone {
+            Milestone::Frozen { cause, .. } => cause.forced,
+            // A channel that is frozen for a cooperative close needs no further freeze.
+            Milestone::FundingSpent { by: Spender::Counterparty | Spender::Revoked, .. } => {
+                let Origin { was_cooperative, forced } = self.channels.index.get(id)?.origin();
+                (was_cooperative && forced.is_none()).then_some(Cause::FundingSpent)
+            }
+            _ => None,
+        }
+    }
+
     pub(crate) fn tell_of_record(&mut self, record: &Channel, is_from_disk: bool) {
         if record.pruned {
             return self.tell_outcome(record);

@@ -12,11 +12,13 @@ from pathlib import Path
 
 import pytest
 import quorumwatch
+from quorumwatch import pb
 
 from faults.rig.channel import Channel
-from faults.rig.cluster import ALL, NODE, PROGRAM, Cluster
+from faults.rig.cluster import ALL, NODE, PROGRAM, SWEEP, Cluster
 from faults.rig.disks import SlowDisk
-from faults.rig.scenes import cheat, cheatable
+from faults.rig.scenes import cheat, cheatable, peer_closes
+from faults.rig.transaction import PEER
 from faults.rig.waiting import until, within
 
 DEPLOY = Path(__file__).parents[3] / "deploy"
@@ -150,3 +152,24 @@ def test_each_cause_is_named_and_alerted_in_its_own_cluster(cleanup: ExitStack) 
     panels = json.loads((DEPLOY / "grafana-dashboard.json").read_text())["panels"]
     queries = [target["expr"].replace("$cluster", "east") for panel in panels for target in panel["targets"]]
     assert [query for query in queries if not prometheus.series(query)] == []
+
+
+def test_a_peers_force_close_in_a_negotiation_is_an_unordered_one(cluster: Cluster) -> None:
+    def has_counted(replica: int) -> bool:
+        with urllib.request.urlopen(f"http://{cluster.metrics[replica]}/metrics") as page:
+            return b'quorumwatch_unordered_close_lately{reason="funding_spent"} 1' in page.read()
+
+    channel = Channel(cluster)
+    terms = pb.CloseCooperativelyRequest(
+        channel=channel.id,
+        within_blocks=6,
+        to_holder_sat=4_000_000,
+        to_counterparty_sat=5_999_000,
+        holder_script=SWEEP,
+        counterparty_script=PEER,
+    )
+    cluster.writer.close_cooperatively(terms)
+    assert not any(map(has_counted, ALL))
+    peer_closes(channel)
+    cluster.chain.mine()
+    until(lambda: all(map(has_counted, ALL)), "each replica's gauge")

@@ -135,10 +135,8 @@ fn watch(
             });
         }
         for (channel, milestone) in milestones {
-            if let claims::Milestone::Frozen { cause: quorum::Origin { forced: Some(cause), .. }, .. } =
-                milestone
-            {
-                replica.timings().count_freeze(cause);
+            if let Some(cause) = engine.forced_by(channel, &milestone) {
+                replica.timings().count_close(cause);
             }
             story::log(channel, milestone);
         }
