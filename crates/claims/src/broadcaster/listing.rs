@@ -9,7 +9,7 @@ use bitcoin::hashes::Hash;
 use channel::ChannelName;
 use consensus::{Asker, Question};
 use quorum::{
-    ClaimState, ClaimsPage, PackedStory, PendingClaim, StoriesPage, Story, StoryCursor, Time,
+    Channel, ClaimState, ClaimsPage, PackedStory, PendingClaim, StoriesPage, Story, StoryCursor, Time,
     TransactionKind, Unconfirmed,
 };
 use signer::onchain::Lock;
@@ -18,6 +18,7 @@ use crate::Command;
 use crate::broadcaster::mempool_watch::Probe;
 use crate::broadcaster::pending::{Entry, keys_of};
 use crate::engine::Engine;
+use crate::resolver::budget::Stake;
 use crate::resolver::case::{Case, Fate, Locked};
 use crate::resolver::claim::{Claim, Keys, Recipe};
 use crate::tracker::identify::Kind;
@@ -97,14 +98,18 @@ impl Engine {
         let mut claims = Vec::from_iter(split.map(|(_, entry)| entry.listed(height)));
         let mut entries = entries.range(*keys_of(Some(from)).start()..).peekable();
         let mut cases = self.channels.cases.range(from..).peekable();
+        let mut held = self.channels.index.records_from(from).filter_map(|it| self.held_close(it)).peekable();
         let mut channels = 0;
         let next = loop {
             let claiming = entries.peek().and_then(|(key, _)| key.channel);
-            let next = claiming.into_iter().chain(cases.peek().map(|(id, _)| **id)).min();
+            let (closed, holding) = (cases.peek().map(|(id, _)| **id), held.peek().and_then(|it| it.channel));
+            let next = [claiming, closed, holding].into_iter().flatten().min();
             let Some(id) = next.filter(|_| claims.len() < PAGE_CLAIMS && channels < PAGE_CHANNELS) else {
                 break next;
             };
             channels += 1;
+            // An entry pays for the peer's close, which waits in the mempool.
+            claims.extend(held.next_if(|close| close.channel == next).filter(|_| claiming != next));
             let case = cases.next_if(|(closed, _)| **closed == id).map(|(_, case)| case);
             while let Some((_, entry)) = entries.next_if(|(key, _)| key.channel == next) {
                 if !case.is_some_and(|case| is_overtaken(&entry.claim, case)) {
@@ -115,6 +120,20 @@ impl Engine {
         };
         let (height, is_whole) = (self.tracker.believed_height(self.now), self.channels.knows_every_close());
         ClaimsPage { claims, next, height, is_whole }
+    }
+
+    /// A forced close that we may not publish has no claim, and is owed all the same.
+    fn held_close(&self, record: &Channel) -> Option<PendingClaim> {
+        let (id, (state, _), intent) = (record.id, record.frozen()?, record.seal.as_ref()?.intent);
+        let is_unspent = self.channels.index.may_be_funded(id) && !self.channels.cases.contains_key(&id);
+        (is_unspent && !intent.is_cooperative() && self.may_be_revoked(record)).then(|| PendingClaim {
+            channel: Some(id),
+            kind: Some(TransactionKind::Commitment),
+            amount_sat: Some(Stake::of_channel(record, state).value().to_sat()),
+            deadline: None,
+            state: ClaimState::Unsent,
+            sent: None,
+        })
     }
 }
 

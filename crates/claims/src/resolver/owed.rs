@@ -93,9 +93,12 @@ impl Engine {
         }
     }
 
+    pub(crate) fn may_be_revoked(&self, record: &Channel) -> bool {
+        self.is_cluster_behind || record.is_left_to_peer() || self.awaits_proof(record)
+    }
+
     fn commitment_claim(&self, record: &Channel) -> Option<Claim> {
-        let may_be_revoked = self.is_cluster_behind || record.is_left_to_peer() || self.awaits_proof(record);
-        let (state, certificate) = record.frozen().filter(|_| !may_be_revoked)?;
+        let (state, certificate) = record.frozen().filter(|_| !self.may_be_revoked(record))?;
         let intent = record.seal.as_ref()?.intent;
         let intent = self.tracker.shown_height(self.now).map_or(intent, |height| intent.dated(height));
         if intent.is_cooperative() || !self.channels.index.may_be_funded(record.id) {

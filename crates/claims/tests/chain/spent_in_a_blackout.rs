@@ -131,6 +131,19 @@ fn after_a_reorg_our_commitment_goes_out_once_the_wait_is_over() {
 }
 
 #[test]
+fn meanwhile_that_close_is_listed() {
+    let mut world = World::new();
+    let ([id, _], _) = closed_in_a_blackout(&mut world);
+    undo_close(&mut world);
+    mine_empty_blocks(&mut world);
+    let Ok(Reply::Claims(page)) = world.run(Operation::Claims { replica: 0, from: ChannelName::MIN }) else {
+        panic!("no list")
+    };
+    let listed = page.claims.iter().filter_map(|claim| Some((claim.channel?, claim.state)));
+    assert_eq!(Vec::from_iter(listed), [(id, quorum::ClaimState::Unsent)]);
+}
+
+#[test]
 fn a_close_that_has_outlasted_one_wait_goes_on_through_a_second_blackout() {
     let mut world = World::new();
     let id = world.open();

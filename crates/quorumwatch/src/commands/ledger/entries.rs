@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bitcoin::{Block, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use bitcoind::Client;
 use quorum::{Spender, TransactionKind};
@@ -41,14 +41,15 @@ pub async fn of_block(
     let (mut entries, mut of_all) = (Vec::new(), Vec::new());
     for (at, (transaction, txid)) in block.txdata.iter().zip(txids).enumerate() {
         let (parts, mut spent) = (stories.parts(txid), &[][..]);
-        if !parts.is_empty() || transaction.input.iter().any(|input| accounts.seems_to_spend_coin(input)) {
+        let may_be_ours =
+            !parts.is_empty() || transaction.input.iter().any(|input| accounts.seems_to_spend_coin(input));
+        if may_be_ours || transaction.output.iter().any(|it| accounts.sweep.contains(&it.script_pubkey)) {
             if of_all.is_empty() {
                 of_all = node.spent_outputs(block.block_hash()).await.with_context(lacking)?;
             }
-            spent = of_all
-                .get(at)
-                .filter(|spent| spent.len() == transaction.input.len())
-                .with_context(lacking)?;
+            spent = of_all.get(at).with_context(lacking)?;
+            // A receipt may have an input that spends no output, as a coinbase does.
+            ensure!(!may_be_ours || spent.len() == transaction.input.len(), lacking());
         }
         entries.extend(accounts.entries(
             Entry::blank(block.header.time, height, *txid),
@@ -88,7 +89,7 @@ impl Accounts {
         claims::script_by_witness(input).as_ref() == Some(&self.wallet)
     }
 
-    /// `spent` may be empty for a transaction that is in no story and takes no fee coin.
+    /// `spent` may be empty for a transaction that is in no story, takes no fee coin and pays no sweep address.
     fn entries(
         &self,
         blank: Entry,
@@ -108,7 +109,16 @@ impl Accounts {
         let kind = if is_wallets_own { "withdrawal" } else { blank.kind };
         let payouts =
             outputs.extract_if(.., |output| is_wallets_own || self.sweep.contains(&output.script_pubkey));
-        entries.extend(payouts.map(|output| Entry { kind, ..blank.clone() }.paying(output)));
+        // What a sweep address gets back from its own spend was booked when it first came.
+        let mut booked = sum(spent.iter().filter(|input| self.sweep.contains(&input.script_pubkey)));
+        for output in payouts {
+            let change = booked.min(sum([output]));
+            booked -= change;
+            if change == 0 || change < sum([output]) {
+                let entry = Entry { kind, ..blank.clone() }.paying(output);
+                entries.push(Entry { swept_sat: Some(sum([output]) - change), ..entry });
+            }
+        }
 
         let (fee_sat, close_fee_sat) = match parts.first() {
             Some(part) if part.ours.is_none_or(|ours| ours.txid == part.channel.story.close.txid) => {
@@ -203,6 +213,14 @@ mod tests {
             [("claim", None, -1_000, Some(1_000))]
         );
         assert_eq!(without_story(&spent, &[(WALLET, 4_000)]), [("claim", Some(0), -1_000, Some(10_000))]);
+    }
+
+    #[test]
+    fn the_sweep_address_gains_nothing_by_its_own_change() {
+        let top_up = without_story(&[(SWEEP, 9_000)], &[(WALLET, 5_000), (SWEEP, 3_000)]);
+        assert_eq!(top_up, [("deposit", Some(0), 5_000, Some(0))]);
+        let merge = without_story(&[(SWEEP, 9_000), (OTHER, 2_000)], &[(SWEEP, 10_000)]);
+        assert_eq!(merge, [("receipt", Some(1_000), 0, None)]);
     }
 
     #[test]
