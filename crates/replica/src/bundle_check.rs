@@ -7,7 +7,7 @@ use std::{
 
 use marks::MarkStore;
 use tracing::{error, warn};
-use wire::ReplicaConfig;
+use wire::{ConfigError, Credentials, ReplicaConfig};
 
 use crate::{Handle, server::store_config};
 
@@ -33,7 +33,7 @@ pub(crate) async fn keep_checking(replica: Handle, bundle: PathBuf, cluster_file
 }
 
 fn obstacle_in(bundle: &Path, cluster_file: &Path) -> Option<String> {
-    match ReplicaConfig::load_with(bundle, cluster_file) {
+    match Credentials::load(bundle).and_then(|_| ReplicaConfig::load_with(bundle, cluster_file)) {
         Ok(config) => check_places(&config).err().map(|cause| match cause {
             store::Error::WitnessMisplaced(..) => format!("it could only punish, since {cause}"),
             _ => cause.to_string(),
@@ -52,6 +52,8 @@ fn check_places(config: &ReplicaConfig) -> store::Result<()> {
 #[derive(Debug, thiserror::Error)]
 pub enum Unfit {
     #[error(transparent)]
+    Certificates(#[from] ConfigError),
+    #[error(transparent)]
     Folders(#[from] store::Error),
     #[error(transparent)]
     Choice(#[from] marks::Error),
@@ -65,6 +67,7 @@ pub fn check_host(config: &ReplicaConfig, tries_marks: bool) -> Result<(), Unfit
         marks::require_chosen(&config.cluster, &config.bundle)?;
     }
     check_places(config)?;
+    Credentials::load(&config.bundle)?;
     match store::doubt_about_place(&store_config(config)) {
         Some(doubt) if store::holds_a_store(&config.data) => warn!("{doubt}"),
         Some(doubt) => return Err(doubt.into()),

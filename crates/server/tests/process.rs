@@ -97,3 +97,15 @@ fn a_foreign_caller_cannot_fill_the_log() {
     assert!(process.wait().unwrap().success());
     assert!((30..40).contains(&refusals), "{refusals} lines");
 }
+
+#[test]
+fn the_check_names_a_certificate_that_a_start_would_refuse() {
+    for name in [wire::TRUSTED_FILE, wire::IDENTITY_FILE] {
+        let (mut replica, _, (_ports, [dir, _witness])) = lone_replica();
+        let path = dir.path().join("replica0").join(name);
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(&path, &text[..text.len() - 100]).unwrap();
+        let checked = replica.arg("--check").output().unwrap();
+        assert!(!checked.status.success() && String::from_utf8_lossy(&checked.stderr).contains(name));
+    }
+}
