@@ -1,9 +1,10 @@
 //! Channels whose far end is also the operator's, in this cluster or in a sibling. The ends must not outbid each other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::Amount;
-use channel::{ChannelName, tx};
+use channel::{ChannelName, Direction, Preimage, tx};
 use quorum::Channel;
 use signer::onchain::{Basis, Lock, Swept};
 
@@ -25,6 +26,18 @@ impl Engine {
                 (its.funding, &its.holder, &its.counterparty)
                     == (ours.funding, &ours.counterparty, &ours.holder)
             })
+        })
+    }
+
+    /// Those that one end holds for an HTLC that the other has offered. A close would show them, if we could make one.
+    pub(crate) fn preimages_of_other_ends(&self) -> impl Iterator<Item = Preimage> {
+        let records = self.channels.index.records_from(ChannelName::MIN);
+        let holders = records.filter(|record| record.preimages().next().is_some());
+        holders.filter_map(|holder| Some((holder, self.other_end(holder.id)?))).flat_map(|(holder, payer)| {
+            let htlcs = payer.states().flat_map(|state| state.live_htlcs());
+            let offers = htlcs.filter(|htlc| htlc.direction == Direction::Offered);
+            let offered = BTreeSet::from_iter(offers.map(|htlc| htlc.payment_hash));
+            holder.preimages().filter(move |preimage| offered.contains(&preimage.hash()))
         })
     }
 

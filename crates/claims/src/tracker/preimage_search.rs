@@ -1,5 +1,5 @@
 //! Searching blocks for the preimages of received HTLCs, once updates may have been lost. The channel that paid one
-//! onward may be in no record at all.
+//! onward may be in no record at all, or may lead to another of our nodes and never close.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -69,6 +69,7 @@ impl Engine {
         // A close that waits in the mempool is paid for only once the preimage is known.
         let unconfirmed = self.unclosable_near_expiry().next().map(|_| height);
         let Some(closed) = undecided.map(|case| case.spend.height).chain(unconfirmed).min() else { return };
+        self.take_found(Vec::from_iter(self.preimages_of_other_ends()));
         // Nodes forward no HTLC that lasts longer.
         let (search, first) = (&mut self.tracker.preimage_search, closed.saturating_sub(ABANDONED));
         search.cover(first..height + 1);
@@ -80,18 +81,24 @@ impl Engine {
     }
 
     pub(crate) fn preimages_searched(&mut self, blocks: Searched) {
-        let (search, found) = (&mut self.tracker.preimage_search, &mut self.channels.preimages.of_strangers);
-        let before = found.len();
+        let (search, mut found) = (&mut self.tracker.preimage_search, Vec::new());
         (search.is_out, search.not_before) = (false, self.now + PAUSE);
         for (height, shown) in blocks {
             match shown {
                 Some(shown) => {
-                    found.extend(shown.into_iter().map(|preimage| (preimage.hash(), preimage)));
+                    found.extend(shown);
                     search.not_before = self.now;
                 }
                 None => search.queue.push_back(height),
             }
         }
+        self.take_found(found);
+    }
+
+    fn take_found(&mut self, preimages: Vec<Preimage>) {
+        let found = &mut self.channels.preimages.of_strangers;
+        let before = found.len();
+        found.extend(preimages.into_iter().map(|preimage| (preimage.hash(), preimage)));
         for (id, case) in self.channels.cases.iter().take_while(|_| found.len() > before) {
             let mut outputs = case.closure.iter().flat_map(|closure| &closure.outputs);
             if outputs.any(|it| matches!(it.role, Role::Htlc(htlc) if found.contains_key(&htlc.payment_hash)))

@@ -9,14 +9,14 @@ use channel::{
     ANCHOR_SAT, ChannelId, ChannelName, ChannelParams, Closing, Commitment, CounterpartyCommitment, Funding,
     HolderCommitment, NodeId, Party, Side, Step, commitment_weight, tx,
 };
-use quorum::{Event, Fact, Spender};
+use quorum::{Condition, Event, Fact, Spender};
 use writer::{Operation, Reply};
 
 use crate::budgets::{holding, htlc, preimage};
 use crate::mempool::{Close, closed, is_taken};
 use crate::rival::{self, Target};
 use crate::stories::{outline, shown};
-use crate::world::World;
+use crate::world::{Disk, World};
 
 const PAYER: ChannelName = NodeId(0x9a).channel(ChannelId(1));
 const PAYEE: ChannelName = NodeId(0x9b).channel(ChannelId(1));
@@ -194,6 +194,39 @@ fn a_payer_that_leaves_an_htlc_to_the_other_end_is_told_that_it_is_paid() {
             world.told.contains(&(PAYER.node, Event::Preimage { channel: PAYER, preimage: preimage(0) }))
         );
         assert!(!world.told.iter().any(|(_, event)| matches!(event, Event::HtlcUnclaimed { .. })));
+    }
+}
+
+/// A payment has crossed both nodes, and the second has paid it onward. Then its payer closes.
+#[test]
+fn a_forward_over_both_ends_is_claimed_though_their_channel_cannot_close() {
+    for is_paid in [true, false] {
+        let (mut world, expiry) = world_with_an_htlc();
+        // It takes the id that both ends have.
+        world.act_as(NodeId::FIRST);
+        world.open();
+        world.act_as(PAYER.node);
+        let incoming = world.open();
+        let last = world.carry(incoming, &[htlc(Received, 0, HTLC_SAT, expiry + 40)]).unwrap();
+        if is_paid {
+            save_preimage(&mut world);
+        }
+        world.wait(1000);
+        for replica in 0..3 {
+            world.machine(replica).disk = Disk::default();
+            world.start(replica, Condition::Blank);
+        }
+        world.wait(8000);
+        world.act_as(PAYER.node);
+        let close = rival::commitment(&world, incoming, &last);
+        let vout = close.output.iter().position(|output| output.value.to_sat() == HTLC_SAT).unwrap();
+        let owed = OutPoint::new(close.compute_txid(), vout as u32);
+        world.give_to_miner([close]);
+        world.mine(1);
+        world.wait(8000);
+        world.mine(10);
+        assert!(world.chain.spender(funding()).is_none());
+        assert_eq!(world.chain.spender(owed).is_some(), is_paid);
     }
 }
 

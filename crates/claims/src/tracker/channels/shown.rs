@@ -8,7 +8,7 @@ use channel::{ChannelName, Direction, Htlc, NodeId, PaymentHash, Preimage};
 #[derive(Default)]
 pub(crate) struct Shown {
     of_ours: BTreeMap<(PaymentHash, ChannelName), Preimage>,
-    /// What a search of whole blocks has found, until the next start. They only defend received HTLCs.
+    /// What a search of whole blocks and of our channels' other ends has found, until the next start. They only defend received HTLCs.
     pub of_strangers: BTreeMap<PaymentHash, Preimage>,
 }
 
