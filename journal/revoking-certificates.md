@@ -34,3 +34,16 @@ Commit 53f42b5b also had each client tell which authorities it trusted, so that 
 ## Who ordered a close
 
 The cause is a field of the seal's intent, and moves into the tombstone. No decision rests on it. The first order that forced the close is kept, and of two that raced, the one that sorts first. An intent can be a fact, and a fact has 48 bytes, so an operator's name has at most 20.
+
+## A folder that knows less than the replicas
+
+A backup may be older than a revocation, and a thief of the folder can revoke with any series. Either way the true folder issued certificates that the replicas refused.
+
+| option | why not |
+| --- | --- |
+| A series ends when its authority is retired | Each entry would name its authority, which changes the handshake. It does nothing for an old backup |
+| Admit any certificate that was issued after the revocation | A revocation from a machine whose clock is behind would spare the thief's certificate, and report success |
+| Bound a series by the clock | A replica with a wrong clock would refuse a true revocation |
+| **Learn the replicas' lists before issuing** | Chosen |
+
+The highest series still lets its member in, since a certificate is refused only below the stored one. It only uses up that member's revocations, and a rotation does their job. A replica's list has the format of the folder's, so an offline folder can be given a copy.

@@ -11,6 +11,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyPair, KeyUsagePurpose, SanType,
 };
+use tempfile::TempDir;
 use time::{Duration, OffsetDateTime};
 
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     files::{ConfigError, InFile, create_private_folder, write_private},
     identity::{SERIES, read_subject},
     members,
-    revocations::Revocations,
+    revocations::{LeastSeries, Revocations},
 };
 
 /// Members whose certificates are newer refuse an expired one, so expiry is a backstop and not a routine.
@@ -49,10 +50,35 @@ pub fn revoke_certificates(dir: &Path, member: Member) -> Result<u64, ConfigErro
     let revocations = authority.revocations()?;
     // By the clock, since this folder may be a backup that knows nothing of the last revocation.
     let now = (OffsetDateTime::now_utc().unix_timestamp_nanos() / 1000).try_into().unwrap_or(0);
-    let series = revocations.least_series(member).saturating_add(1).max(now);
+    let series = revocations.least_series(member).checked_add(1).ok_or_else(|| {
+        let cause = format!(
+            "a copy of this folder has used up the revocations of {member}. Only `certificates rotate` can shut its \
+             certificates out"
+        );
+        ConfigError::new(&dir.join("authority"), cause)
+    })?;
+    let series = series.max(now);
     revocations.learn([(member, series)]);
     revocations.save()?;
     authority.issue([member]).map(|()| series)
+}
+
+/// Adds what a replica has stored to the folder's own list, so that no certificate is issued that it would refuse.
+pub fn note_revocations(dir: &Path, stored: &LeastSeries) -> Result<(), ConfigError> {
+    let revocations = Authority::under(dir).revocations()?;
+    revocations.learn(stored.clone());
+    revocations.save().map(drop)
+}
+
+/// A bundle to ask the replicas with, which is deleted when dropped. Any member of the folder may have been revoked
+/// from another copy, so it is a reader's whom nobody can name beforehand.
+pub fn passing_reader(dir: &Path) -> Result<TempDir, ConfigError> {
+    require(dir)?;
+    let folder = dir.join("authority");
+    let bundle = TempDir::new_in(&folder).in_file(&folder)?;
+    let name = format!("r{:016x}", rand::random::<u64>()).parse().in_file(&folder)?;
+    Authority::under(dir).issue_into([(Member::Reader(name), bundle.path().to_owned())])?;
+    Ok(bundle)
 }
 
 /// Takes the next step in replacing the authority under `dir`, and has `report` tell the operator which it was.
@@ -141,14 +167,17 @@ impl<'a> Authority<'a> {
     }
 
     fn issue(&self, members: impl IntoIterator<Item = Member>) -> Result<(), ConfigError> {
+        self.issue_into(members.into_iter().map(|member| (member, self.dir.join(member.to_string()))))
+    }
+
+    fn issue_into(&self, bundles: impl IntoIterator<Item = (Member, PathBuf)>) -> Result<(), ConfigError> {
         let (signing, revocations) = (Signing::load(&self.current)?, self.revocations()?);
         let mut trusted = String::new();
         for path in [&self.previous, &self.current, &self.next].into_iter().filter(|path| path.exists()) {
             let certificate = PemFile::read(path)?.certificate()?;
             trusted += &pem::encode(&pem::Pem::new("CERTIFICATE", certificate.to_vec()));
         }
-        for member in members {
-            let bundle = self.dir.join(member.to_string());
+        for (member, bundle) in bundles {
             create_private_folder(&bundle)?;
             write_private(&bundle.join(TRUSTED_FILE), &trusted)?;
             let identity = signing.issue(member, revocations.least_series(member)).in_file(&self.current)?;

@@ -37,7 +37,9 @@ mod turns;
 
 pub use added_nodes::{MAX_NODES, add_node, add_operator, added_nodes, members, note_removal, removed_nodes};
 pub use addresses::bind;
-pub use authority::{RotationStep, renew_certificates, revoke_certificates, rotate_authority};
+pub use authority::{
+    RotationStep, note_revocations, passing_reader, renew_certificates, revoke_certificates, rotate_authority,
+};
 pub use batch::{Batch, Item};
 pub use bundle::{
     BIRTH_FILE, CLUSTER_FILE, ChainAccess, ClientConfig, NO_BIRTH_YET, ReplicaConfig, SEED_FILE, SeedBytes,

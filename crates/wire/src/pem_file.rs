@@ -16,7 +16,9 @@ pub struct PemFile<'a> {
 
 impl<'a> PemFile<'a> {
     pub fn read(path: &'a Path) -> Result<Self, ConfigError> {
-        Ok(Self { path, text: read_text(path)?.lines().flat_map(|line| [line.trim(), "\n"]).collect() })
+        // Files that were joined may lack a line end between them, or have a byte order mark there.
+        let text = read_text(path)?.replace('\u{feff}', "").replace("----------BEGIN", "-----\n-----BEGIN");
+        Ok(Self { path, text: text.lines().flat_map(|line| [line.trim(), "\n"]).collect() })
     }
 
     /// At least one.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    mem,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock, Weak},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -249,8 +248,12 @@ fn own_key(bundle: &Path, member: Member) -> Result<Arc<SingleCertAndKey>, Confi
     Ok(Arc::new(CertifiedKey::from_der(vec![certificate], key, &provider()).in_file(&path)?.into()))
 }
 
+/// The series only rises, or a file that was issued from an old backup would let revoked callers back in.
 fn take_up(bundle: &Path, series: u64) {
     IN_USE.send_if_modified(|all| {
-        mem::replace(&mut all.entry(bundle.to_owned()).or_default().series, series) != series
+        let in_use = all.entry(bundle.to_owned()).or_default();
+        let has_risen = series > in_use.series;
+        in_use.series = series.max(in_use.series);
+        has_risen
     });
 }

@@ -334,3 +334,28 @@ async fn a_new_certificate_is_used_only_once_the_callers_that_it_revokes_are_gon
     drop(thief);
     dial(&bundle, 0, &address).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_file_from_before_a_revocation_lets_no_revoked_caller_back_in() {
+    let dir = provisioned();
+    let (bundle, file) = (dir.path().join("node"), dir.path().join("node/identity.pem"));
+    let (stolen, old) = (Identity::load(&bundle).unwrap(), std::fs::read_to_string(&file).unwrap());
+    revoke_certificates(dir.path(), Member::Node).unwrap();
+    let node = Credentials::load(&bundle).unwrap();
+    std::fs::write(&file, old).unwrap();
+    node.server_config().await.unwrap();
+    assert!(matches!(node.pass_for(&stolen), Err(LinkError::Revoked(_))));
+}
+
+#[tokio::test]
+async fn each_authority_of_a_joined_file_counts() {
+    let layouts = [provisioned(), provisioned()];
+    let trusted = |dir: &std::path::Path| dir.join("node/trusted.pem");
+    let [ours, other] = layouts.each_ref().map(|dir| std::fs::read_to_string(trusted(dir.path())).unwrap());
+    let dir = layouts[0].path();
+    let address = echo_server(&dir.join("replica0")).await;
+    for joined in [format!("{}{ours}", other.trim_end()), format!("{other}\u{feff}{ours}")] {
+        std::fs::write(trusted(dir), joined).unwrap();
+        dial(&dir.join("node"), 0, &address).await.unwrap();
+    }
+}

@@ -13,6 +13,7 @@ import quorumwatch
 
 from faults.rig.channel import Channel
 from faults.rig.cluster import ALL, PROGRAM, Cluster
+from faults.rig.verdict import expect_failure
 from faults.rig.waiting import PATIENCE, never, until
 
 
@@ -209,6 +210,57 @@ def test_a_revocation_from_a_backup_of_the_folder_ends_the_newest_certificate_to
     for folder in copies:
         must(folder, "certificates", "revoke", "alice")
     assert [refusals(folder / "alice") for folder in copies] == [5, 5, 5, 0]
+
+
+def copy_of_folder(cluster: Cluster) -> Path:
+    for member in ("authority", "operator", "node"):
+        shutil.copytree(cluster.bundle(member), cluster.folder / "copy" / member)
+    return cluster.folder / "copy"
+
+
+@pytest.mark.parametrize("action", ["renew", "rotate"])
+def test_a_backup_of_the_folder_issues_no_revoked_certificate(cluster: Cluster, action: str) -> None:
+    backup = copy_of_folder(cluster)
+    must(cluster.folder, "certificates", "revoke", "node", "--yes")
+    must(cluster.folder, "certificates", "revoke", "operator")
+    must(backup, "certificates", action)
+    assert "stored on" in must(backup / "operator", "certificates", "list")
+    # The replicas tell a node of nobody else.
+    _, own = must(backup / "node", "certificates", "list").splitlines()
+    assert own.startswith("node")
+
+
+def test_nor_does_one_that_reaches_no_replica(cluster: Cluster) -> None:
+    backup = copy_of_folder(cluster)
+    must(cluster.folder, "certificates", "revoke", "node", "--yes")
+    until(lambda: "stored on 5 of 5" in must(cluster.folder, "certificates", "list"), "the revocation")
+    cluster.kill(*ALL)
+    assert "copy `revoked`" in run(backup, "certificates", "renew").stderr
+    cluster.start(*ALL)
+    cluster.wait_until_ready()
+    is_refused = refusals(backup / "node") > 0
+
+    shutil.copy(cluster.data(0) / "revoked", backup / "authority")
+    cluster.kill(*ALL)
+    must(backup, "certificates", "renew")
+    cluster.start(*ALL)
+    until(lambda: run(backup / "node", "certificates", "list").returncode == 0, "the runbook's remedy")
+    expect_failure("offline-renewal-misses-a-revocation", is_refused, right=False, today=True)
+
+
+@pytest.mark.parametrize("series", [2**63, 2**64 - 1])
+def test_a_rotation_lets_in_those_whom_a_stolen_authority_has_revoked(cluster: Cluster, series: int) -> None:
+    stolen = copy_of_folder(cluster)
+    (stolen / "authority/revoked").write_text(f"node {series - 1}\noperator {series - 1}\n")
+    must(stolen, "certificates", "revoke", "node", "--yes")
+    must(stolen, "certificates", "revoke", "operator")
+    for _ in range(3):
+        must(cluster.folder, "certificates", "rotate")
+    assert run(stolen / "node", "certificates", "list").returncode == 1
+    cluster.restart_gateway()
+    Channel(cluster).update(1_000_000)
+    again = run(cluster.folder, "certificates", "revoke", "operator")
+    assert again.returncode == 0 if series == 2**63 else "certificates rotate" in again.stderr
 
 
 def test_a_certificate_is_read_however_it_was_saved_and_its_key_is_never_quoted(cluster: Cluster) -> None:

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tokio::runtime::Runtime;
-use wire::{IDENTITY_FILE, NodeName, RotationStep, TRUSTED_FILE};
+use wire::{IDENTITY_FILE, NodeName, REVOKED_FILE, RotationStep, TRUSTED_FILE};
 
 use crate::{
-    output::say,
+    output::{self, say},
     text::{named, quoted},
 };
 
@@ -58,6 +58,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let again = "\nWhen every host has them, run this command again.";
     let report = |done, next| report(done, args.cell.as_ref().map(|cell| (&*args.dir, cell)), next);
+    if matches!(args.action, Action::Renew | Action::Rotate)
+        && !Runtime::new()?.block_on(revocations::catch_up(&dir))?
+    {
+        output::note(format!(
+            "No majority answers, so only this folder's revocations count. If another copy has revoked a member, copy \
+             `{REVOKED_FILE}` from a replica's data folder into `authority`, and run `certificates renew`."
+        ));
+    }
     match args.action {
         Action::Add { name, read_only } => {
             let bundle = wire::add_operator(&dir, name, read_only).context("no operator was added")?;

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use quorum::{MAJORITY, REPLICAS, Role};
-use wire::{ClientConfig, Credentials, Dialer, Directory, IDENTITY_FILE, LeastSeries, LinkError, Member};
+use wire::{
+    ClientConfig, Credentials, Dialer, Directory, IDENTITY_FILE, Identity, LeastSeries, LinkError, Member,
+};
 
 use crate::{
     operator::bundle_at,
@@ -30,14 +32,16 @@ impl Stored {
             let answers = answers.await;
             // Otherwise one of them has told of a move.
             if directory.roster() == known {
-                for (replica, cause) in
-                    (0..).zip(&answers).filter_map(|(n, it)| Some((n, it.as_ref().err()?)))
-                {
-                    output::note(format!("replica{replica} does not answer: {cause}"));
-                }
                 return Ok(Self(answers));
             }
         }
+    }
+
+    fn naming_the_silent(self) -> Self {
+        for (replica, cause) in (0..).zip(&self.0).filter_map(|(n, it)| Some((n, it.as_ref().err()?))) {
+            output::note(format!("replica{replica} does not answer: {cause}"));
+        }
+        self
     }
 
     fn series_of(&self, member: Member) -> impl Iterator<Item = u64> {
@@ -45,12 +49,25 @@ impl Stored {
     }
 }
 
+/// Comes before anything is issued, since another copy of the folder may have revoked more. Returns whether a majority
+/// has answered.
+pub async fn catch_up(dir: &Path) -> anyhow::Result<bool> {
+    let reader = wire::passing_reader(dir)?;
+    // A renewal also mends the operator's bundle, which has the addresses.
+    let Ok(Stored(answers)) = Stored::ask(reader.path(), &bundle_at(dir)).await else { return Ok(false) };
+    answers.iter().flatten().try_for_each(|stored| wire::note_revocations(dir, stored))?;
+    Ok(answers.iter().flatten().count() >= MAJORITY)
+}
+
 pub async fn list(dir: &Path) -> anyhow::Result<()> {
     let bundle = bundle_at(dir);
-    let stored = Stored::ask(&bundle, &bundle).await?;
+    let stored = Stored::ask(&bundle, &bundle).await?.naming_the_silent();
     ensure!(stored.0.iter().any(Result::is_ok), "no replica answers");
     let mut members = BTreeSet::from_iter(wire::members(dir)?);
     members.extend(stored.0.iter().flatten().flat_map(LeastSeries::keys));
+    // The replicas tell a node only of its own.
+    let asker = Identity::load(&bundle)?.member;
+    members.retain(|member| asker.node().is_none() || *member == asker);
     let row = |member: Member| {
         let role = match member.role() {
             Role::Replica => "replica",
@@ -87,11 +104,14 @@ pub async fn revoke(dir: &Path, name: &str, yes: bool) -> anyhow::Result<()> {
             "nothing was changed: {name} would save nothing until its host has the new {IDENTITY_FILE}.\n\
              To go on, run this again with --yes"
         ),
-        _ => wire::revoke_certificates(dir, member)?,
+        _ => {
+            catch_up(dir).await?;
+            wire::revoke_certificates(dir, member)?
+        }
     };
     let bundle = dir.join(name);
     say!("Wrote a new {}. Hand it out only if {name} is to go on.", quoted(&bundle.join(IDENTITY_FILE)))?;
-    let stored = Stored::ask(&bundle, &bundle_at(dir)).await?;
+    let stored = Stored::ask(&bundle, &bundle_at(dir)).await?.naming_the_silent();
     let holders = stored.series_of(member).filter(|stored| *stored >= series).count();
     ensure!(
         holders >= MAJORITY,
