@@ -1,4 +1,4 @@
-# `ledger` counts a cooperative close to a channel's own close script as swept
+# `ledger` counts payments to a close script as swept
 
 - State: open
 - Harm: minor

@@ -1,4 +1,4 @@
-# An offline renewal from a backup that is older than a revocation gives that member a revoked certificate
+# An offline renewal from an old backup can issue a revoked certificate
 
 - State: open
 - Harm: stops
