@@ -9,7 +9,7 @@ use tokio::runtime::Runtime;
 use wire::{IDENTITY_FILE, NodeName, REVOKED_FILE, RotationStep, TRUSTED_FILE};
 
 use crate::{
-    output::{self, say},
+    output::say,
     text::{named, quoted},
 };
 
@@ -57,15 +57,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         _ => super::pool::cluster_folder(args.dir.clone(), args.cell.as_ref())?,
     };
     let again = "\nWhen every host has them, run this command again.";
-    let report = |done, next| report(done, args.cell.as_ref().map(|cell| (&*args.dir, cell)), next);
-    if matches!(args.action, Action::Renew | Action::Rotate)
-        && !Runtime::new()?.block_on(revocations::catch_up(&dir))?
-    {
-        output::note(format!(
-            "No majority answers, so only this folder's revocations count. If another copy has revoked a member, copy \
-             `{REVOKED_FILE}` from a replica's data folder into `authority`, and run `certificates renew`."
-        ));
-    }
+    let is_offline = matches!(args.action, Action::Renew | Action::Rotate)
+        && !Runtime::new()?.block_on(revocations::catch_up(&dir))?;
+    let caveat = is_offline.then(|| {
+        format!(
+            "\nNo majority answered, so only this folder's revocations count. If another copy has revoked a member, \
+             first copy `{REVOKED_FILE}` from a replica's store into `authority`, and run `certificates renew`."
+        )
+    });
+    let report = |done: &str, next| {
+        let done = done.to_owned() + caveat.as_deref().unwrap_or_default();
+        report(&done, args.cell.as_ref().map(|cell| (&*args.dir, cell)), next)
+    };
     match args.action {
         Action::Add { name, read_only } => {
             let bundle = wire::add_operator(&dir, name, read_only).context("no operator was added")?;
