@@ -432,6 +432,12 @@ fn what_is_kept_for_blind_claims_pays_for_small_coins_too() {
 }
 
 #[test]
+fn closes_with_no_rate_to_go_by_leave_enough_for_a_late_forward() {
+    let lost = Siege::blind_and(8_001_130, &[Twist::Closes, Twist::Unguided]).play().1.len();
+    open_bug::expect_failure!("unguided-closes-undercut-a-forward", lost, right: 0, today: 1);
+}
+
+#[test]
 fn a_blind_claim_takes_coins_that_are_worthless_at_its_bid() {
     let scenes =
         [(10_000, 1_000_000, [5, 5], 0), (5_000, 120_000, [2, 40], 100), (19_000, 1_000_000, [5, 190], 0)];
