@@ -80,7 +80,9 @@ impl Engine {
             // The supply is counted at the estimate, and what every input costs beyond that may be gone already.
             supply_sat.saturating_sub(held_sat - kept_sat).max(kept_sat.min(supply_sat))
         } else {
-            in_proportion(supply_sat, kept_sat, held_sat.max(1))
+            // At a rate that has risen since admission, the sum would grow with every coin that closes wear down.
+            let rate = FeeRate::from_sat_per_kwu(rates.surely_insured.sat_per_kwu);
+            in_proportion(supply_sat, kept_sat, self.wallet.worth(rate, |coin| coin.value).to_sat().max(1))
         };
         Insurance {
             sat,
