@@ -69,6 +69,24 @@ Some 700 more runs of the newer tests, at a load of 250 to 700 and partly on a d
 | A scripted forward, 1 of 134 | It was declined, on the starved machine | None |
 | Five moves by hand, 1 of 15 | An update took 1.6 s on the starved machine, and ended as unknown | None, since the test judges that |
 
+## Six replays that failed together
+
+A run took 3,905 s where 1,800 is usual, and failed `blackout`, `closes_overflow`, `lost_receipts`, `cheats_in_mass_close`, `mass_cheat` and `node_loops`. Such failures had been put down to load before.
+
+All six were among the first 30 tests to end. The demo's test ran throughout, for 227 s. It sizes its load to the whole machine, and asks for a turn alone. But turns are a mutex, which does nothing where each test is a process. So nine replays ran beside it, each with half the cores that it asks for.
+
+| replay | what that run's output shows |
+| --- | --- |
+| `closes_overflow` | 100 updates a second waited 91 ms at the median. Its freezes took 4 s, and so missed a block |
+| `blackout` | A stall, beside which the closes could not be judged |
+| `node_loops` | A node that restarts three times a second saved nothing for 5 s. By reading, no takeover ended before the next |
+| `lost_receipts` | The same pause, while its node restarted every 118 ms. Its verdict was cut off |
+| the two with cheats | Cut off. Beside busy loops they wait for a channel of 966 HTLCs, whose check runs at a low priority |
+
+So nothing points to the changes of that commit, 1b831ea8. All its fixes came back in 91ae69c4. Their first tester found three losses in the blind rules, which [are mended](kept-insurance.md), and a lost preimage in its start without a cluster.
+
+nextest now gives each replay six cores, and the demo's test the machine. No test changed. A failed run ends with each failed test's broken promise or panic, and with the stolen time and the pressure on CPU and disk while it ran.
+
 ## Marks
 
 A mark now takes the result, a pattern for the right one and a pattern for today's. It catches no panic. The simulator's limits and open bugs each have a ceiling, and one without an entry may not show at all.
