@@ -9,4 +9,4 @@
 
 **Cause.** The guard went by the node's own file, compared endpoints as text, and tried one plain put.
 
-**Fix.** The replicas' statuses say where the marks are. The node tries all three kinds of put on that bucket's name at the backup's own provider, so its keys go nowhere else. A missing bucket is out of reach, and one of the same name counts only if it holds anything there.
+**Fix.** The replicas' statuses say where the marks are. The node tries all three kinds of put on that bucket's name at the backup's own provider, so its keys go nowhere else. A missing bucket is out of reach, and one of the same name counts only if it holds anything there. A tester found two bugs in this fix. A path in `AWS_ENDPOINT_URL` was read back from a status as the bucket, so the guard tried the wrong place (`keys_are_judged_at_the_marks_under_an_endpoints_path`). And it stopped backups at another provider, where now any lasting 4xx, or a list that finds no such bucket, means out of reach (`another_server_that_has_no_such_bucket_or_no_way_to_it_is_out_of_reach`).

@@ -9,4 +9,4 @@
 
 **Cause.** The check before each restart proved the bucket, which no start needs.
 
-**Fix.** The agent passes `--skip-marks` unless the restart changes where the marks go.
+**Fix.** The agent passes `--skip-marks` unless the restart changes where the marks go. A tester found that this let `pool upgrade` restart all five onto a keys file that no host had. A change of `bucket_keys_file` is now proven too. With `--skip-marks` the server still wants keys at hand, and tries a place that its notes show to be new (`test_a_check_without_the_marks_wants_keys_and_tries_a_new_endpoint`).

@@ -9,4 +9,4 @@
 
 **Cause.** A copy that this process had sent was never merged, and the file's bytes went unread.
 
-**Fix.** An upload is a snapshot of the lines that pass their checksums. If any reading since the last upload has missed a line that was held, the copy is merged first. Merging whenever the file shrinks would have brought every closed channel back. Each upload now reads the file twice, and needs its size in the temporary folder.
+**Fix.** An upload is a snapshot of the lines that pass their checksums. If any reading since the last upload has missed a line that was held, the copy is merged first. Merging whenever the file shrinks would have brought every closed channel back. Each upload now reads the file twice, and needs its size in the backup's folder. A tester found that the snapshot at first needed a temporary folder, and blamed the bucket for an unusable one. Damage to a renamed peer's line also put the earlier name into the copy, so a merge now brings back the very name that was lost (`a_merge_brings_back_a_peers_lost_name_unless_it_has_a_newer_one`).

@@ -189,6 +189,10 @@ impl Answer {
         self.code.as_deref() == Some(code)
     }
 
+    pub(crate) fn is_lasting_refusal(&self) -> bool {
+        self.status.starts_with('4') && !(self.is_passing() || self.is(408) || self.says("RequestTimeout"))
+    }
+
     /// S3 tells its clients to try these again.
     pub(crate) fn is_passing(&self) -> bool {
         [429, 500, 503].into_iter().any(|status| self.is(status))

@@ -10,6 +10,9 @@ use wire::{ClusterFile, ConfigError};
 
 use crate::{Error, Result};
 
+const TOKEN: &str = "AWS_SESSION_TOKEN";
+const COMMENT: [char; 2] = ['#', ';'];
+
 #[derive(Clone)]
 pub(crate) struct KeysFile {
     path: PathBuf,
@@ -58,9 +61,13 @@ impl Keys {
         let profile = profile.unwrap_or(if let [only] = &sections[..] { only } else { "default" });
         let written =
             |name: &str| file.get(profile, name).or_else(|| file.get(profile, &format!("export {name}")));
-        Self::from(|name| written(name).map(|value| bare(&value).to_owned()))
-            .ok_or_else(|| Error::NoProfile { path: path.to_owned(), profile: profile.to_owned() })?
-            .checked(path)
+        // A secret may begin with such a sign, but no token does.
+        let is_comment = |name: &str, value: &str| name == TOKEN && value.starts_with(COMMENT);
+        Self::from(|name| {
+            written(name).filter(|value| !is_comment(name, value)).map(|value| bare(&value).to_owned())
+        })
+        .ok_or_else(|| Error::NoProfile { path: path.to_owned(), profile: profile.to_owned() })?
+        .checked(path)
     }
 
     fn from(look_up: impl Fn(&str) -> Option<String>) -> Option<Self> {
@@ -68,7 +75,7 @@ impl Keys {
         Some(Self {
             id: value("AWS_ACCESS_KEY_ID")?,
             secret: value("AWS_SECRET_ACCESS_KEY")?,
-            token: value("AWS_SESSION_TOKEN"),
+            token: value(TOKEN),
         })
     }
 
@@ -86,7 +93,7 @@ impl Keys {
 fn bare(value: &str) -> &str {
     let starts_comment = |&(at, _): &(usize, &str)| value[..at].ends_with(char::is_whitespace);
     let value =
-        value.match_indices(['#', ';']).find(starts_comment).map_or(value, |(at, _)| value[..at].trim_end());
+        value.match_indices(COMMENT).find(starts_comment).map_or(value, |(at, _)| value[..at].trim_end());
     ['"', '\''].into_iter().find_map(|quote| value.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(value)
 }
 

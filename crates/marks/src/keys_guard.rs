@@ -64,6 +64,8 @@ impl KeysGuard {
                 {
                     break;
                 }
+                // A proxy may pass on only the backup's bucket.
+                Err(Error::Answered(answer)) if !self.is_same_server && answer.is_lasting_refusal() => {}
                 // A stranger's bucket of that name.
                 Err(Error::OtherRegion) if !self.is_same_server => break,
                 Err(cause) => return Err(cause),
@@ -72,11 +74,14 @@ impl KeysGuard {
         Ok(false)
     }
 
-    /// The backup's server may have a bucket of the same name.
+    /// The backup's server may have a bucket of the same name, or judge a put's condition before it seeks the bucket.
     fn lacks_marks(&mut self) -> bool {
         let list = self
             .bucket
             .call("", TIME_LIMIT, async |s3, path| s3.list_with_delimiter(Some(&path)).await.map_err(failed));
-        list.is_ok_and(|list| list.objects.iter().all(|object| object.location.filename() == Some(OBJECT)))
+        match list {
+            Ok(list) => list.objects.iter().all(|object| object.location.filename() == Some(OBJECT)),
+            Err(cause) => matches!(cause, Error::Answered(answer) if answer.says("NoSuchBucket")),
+        }
     }
 }

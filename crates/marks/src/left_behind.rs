@@ -24,24 +24,41 @@ pub struct LeftBehind {
 impl MarkStore {
     /// Before the first put of that object.
     pub fn note_use(&self, config: &ReplicaConfig, name: &str) -> std::result::Result<(), ConfigError> {
-        let place = self.place.to_string();
-        let note = config.data.join(format!("{NOTE}{}", &blake3::hash(place.as_bytes()).to_hex()[..16]));
-        let text = format!("{place}\n{name}\n");
+        let (note, text) = (self.note(config), format!("{}\n{name}\n", self.place));
         if !wire::read_text(&note).is_ok_and(|noted| noted == text) {
             wire::write_private(&note, &text)?;
         }
         // Release 0.7.0 noted the setting as it was written, which another environment would take elsewhere.
         let doubles =
-            LeftBehind::noted(config).filter(|other| *other.place() == self.place && other.note != note);
+            LeftBehind::noted(config).filter(|other| other.is_at(self, config) && other.note != note);
         doubles.for_each(|double| _ = fs::remove_file(double.note));
         Ok(())
+    }
+
+    /// Whether the replica has marked elsewhere, and not yet here.
+    pub fn is_a_move_for(&self, config: &ReplicaConfig) -> bool {
+        let noted = Vec::from_iter(LeftBehind::noted(config));
+        !noted.is_empty() && !noted.iter().any(|mark| mark.is_at(self, config))
+    }
+
+    fn note(&self, config: &ReplicaConfig) -> PathBuf {
+        let hash = blake3::hash(self.place.to_string().as_bytes());
+        config.data.join(format!("{NOTE}{}", &hash.to_hex()[..16]))
     }
 }
 
 impl LeftBehind {
+    /// Never the place in use, and nothing else gives out a mark to void.
     pub fn all(config: &ReplicaConfig) -> Vec<Self> {
-        let current = MarkStore::of(&config.cluster, &config.bundle).map(|store| store.place);
-        Self::noted(config).filter(|mark| Some(mark.place()) != current.as_ref()).collect()
+        let current = MarkStore::of(&config.cluster, &config.bundle);
+        Self::noted(config)
+            .filter(|mark| !current.as_ref().is_some_and(|store| mark.is_at(store, config)))
+            .collect()
+    }
+
+    /// A store's own note is its own, however the text reads back.
+    fn is_at(&self, store: &MarkStore, config: &ReplicaConfig) -> bool {
+        self.note == store.note(config) || *self.place() == store.place
     }
 
     fn noted(config: &ReplicaConfig) -> impl Iterator<Item = Self> {

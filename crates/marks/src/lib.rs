@@ -28,7 +28,7 @@ pub use crate::{bucket::Answer, left_behind::LeftBehind, place::BadVariable, she
 use crate::{
     bucket::{Bucket, Purpose},
     folder::Folder,
-    keys::KeysFile,
+    keys::{Keys, KeysFile},
 };
 
 /// Short enough for a second try before a mark lapses.
@@ -136,6 +136,14 @@ pub fn require_chosen_beside(hosts: &[&str], cluster: &ClusterFile, bundle: &Pat
         Some(Marks::Folder(path)) => folder::require_shared(&path),
         Some(Marks::Bucket(url)) if url.is_on_one_of(hosts) => Err(Error::OwnBucket),
         Some(Marks::Operator | Marks::Bucket(_)) => Ok(()),
+    }
+}
+
+/// Refuses a bucket for which this host has no keys. It asks no server.
+pub fn require_keys(cluster: &ClusterFile, bundle: &Path) -> Result<()> {
+    match place::of_marks(cluster, bundle)? {
+        Some(Marks::Bucket(_)) => Keys::find(&KeysFile::of(cluster, bundle)).map(drop),
+        _ => Ok(()),
     }
 }
 

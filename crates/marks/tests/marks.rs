@@ -9,7 +9,7 @@ use std::{
 };
 
 use quorumwatch_marks::{Error, MarkStore, Shelf, Version, require_chosen};
-use wire::{ClusterFile, ClusterId, Marks};
+use wire::{BucketUrl, ClusterFile, ClusterId, Marks};
 
 const SECRET: &str = "a-secret-key";
 const TOKEN: &str = "a-session-token";
@@ -208,6 +208,21 @@ fn keys_are_read_as_people_save_them() {
 }
 
 #[test]
+fn a_comment_in_place_of_a_token_is_no_token() {
+    let root = tempfile::tempdir().unwrap();
+    for comment in ["# none", "#none", "; none"] {
+        let marks = bucket(root.path(), |head| match head.contains("x-amz-security-token") {
+            true => refusal(403, "InvalidToken"),
+            false => refusal(404, "NoSuchKey"),
+        });
+        let text =
+            format!("aws_access_key_id = id\naws_secret_access_key = #s\naws_session_token = {comment}");
+        wire::write_private(&root.path().join("bucket-keys"), &text).unwrap();
+        assert_eq!(marks.get("a").expect(comment), None);
+    }
+}
+
+#[test]
 fn a_proxys_404_does_not_say_that_the_backup_has_no_copy() {
     let root = tempfile::tempdir().unwrap();
     let find = |body: &'static str| {
@@ -261,6 +276,58 @@ fn marks_under_another_name_are_sought_only_on_the_backups_server() {
     };
     assert!(matches!(judge("0123-4"), Err(Error::KeysReachMarks)));
     judge("check-backup-keys").unwrap();
+}
+
+#[test]
+fn another_server_that_has_no_such_bucket_or_no_way_to_it_is_out_of_reach() {
+    let root = tempfile::tempdir().unwrap();
+    let elsewhere = format!("{}/marks", server(root.path(), |head| panic!("{head}"))).parse().unwrap();
+    let judge = |put: u16, list: &'static str| {
+        let answer =
+            move |head: &str| if head.starts_with("PUT") { (put, String::new()) } else { refusal(404, list) };
+        shelf_at(&server(root.path(), answer), root.path()).require_out_of_reach(&elsewhere)
+    };
+    judge(412, "NoSuchBucket").unwrap();
+    assert!(matches!(judge(412, "Other"), Err(Error::KeysReachMarks)));
+    [400, 401, 404, 405].into_iter().for_each(|status| judge(status, "Other").unwrap());
+    assert!(matches!(judge(429, "Other"), Err(Error::KeysUnjudged { .. })));
+}
+
+#[test]
+fn a_place_that_is_spelled_out_reads_back_as_itself() {
+    for setting in ["s3://bucket", "s3://Bucket/p/q/"] {
+        let url: BucketUrl = setting.parse().unwrap();
+        for (endpoint, meant) in [
+            ("https://Host:443/", "https://host"),
+            ("http://[::1]:9", "http://[::1]:9"),
+            ("https://host/storage/v1/s3/", "https://host/storage/v1/s3"),
+            ("https://host/a%2Fb&c=d+e f", "https://host/a%2Fb&c=d+e%20f"),
+        ] {
+            let place = url.at(endpoint, "r").unwrap();
+            assert_eq!(
+                (place.endpoint.as_deref(), &place.bucket, &place.prefix),
+                (Some(meant), &url.bucket, &url.prefix)
+            );
+            assert_eq!(String::from(place.clone()).parse(), Ok(place.clone()));
+            assert_eq!(place.at(meant, "r"), Some(place));
+        }
+        for bad in ["host:9", "s3://host", "https://id:key@host", "https://host?a=b", "https://host#a"] {
+            assert_eq!(url.at(bad, "r"), None, "{bad}");
+        }
+    }
+}
+
+#[test]
+fn keys_are_judged_at_the_marks_under_an_endpoints_path() {
+    let root = tempfile::tempdir().unwrap();
+    let server = server(root.path(), |head| match head.starts_with("PUT /v1/s3/marks/ours/") {
+        true => (200, String::new()),
+        false => refusal(404, "NoSuchBucket"),
+    });
+    let spelled = |url: &str| url.parse::<BucketUrl>().unwrap().at(&format!("{server}/v1/s3"), "r").unwrap();
+    let from_a_status = String::from(spelled("s3://marks/ours")).parse().unwrap();
+    let mut shelf = Shelf::new(&spelled("s3://backups"), ClusterId([7; 16]), root.path());
+    assert!(matches!(shelf.require_out_of_reach(&from_a_status), Err(Error::KeysReachMarks)));
 }
 
 #[test]

@@ -63,6 +63,9 @@ pub enum Unfit {
 
 /// Also writes beside the durable witness, and beside the marks if it tries those. The replica may be running meanwhile.
 pub fn check_host(config: &ReplicaConfig, tries_marks: bool) -> Result<(), Unfit> {
+    let marks = MarkStore::of(&config.cluster, &config.bundle);
+    // The environment can move the marks too, which the caller may not see.
+    let tries_marks = tries_marks || marks.as_ref().is_some_and(|marks| marks.is_a_move_for(config));
     if tries_marks {
         marks::require_chosen(&config.cluster, &config.bundle)?;
     }
@@ -74,9 +77,10 @@ pub fn check_host(config: &ReplicaConfig, tries_marks: bool) -> Result<(), Unfit
         None => {}
     }
     store::require_writable(&config.durable_witness)?;
-    let Some(marks) = MarkStore::of(&config.cluster, &config.bundle).filter(|_| tries_marks) else {
-        return Ok(());
+    let Some(marks) = marks else { return Ok(()) };
+    let proven = match tries_marks {
+        true => marks.prove(&format!("check-{}-{}", config.identity.cluster, config.index)),
+        false => marks::require_keys(&config.cluster, &config.bundle),
     };
-    let proven = marks.prove(&format!("check-{}-{}", config.identity.cluster, config.index));
     proven.map_err(|cause| Unfit::Marks { place: marks.place().to_string(), cause })
 }

@@ -26,7 +26,7 @@ pub struct Args {
     /// With --check, also fail unless this program speaks that wire version
     #[arg(long, value_name = "N", requires = "check")]
     wire_version: Option<u8>,
-    /// With --check, leave out the marks, which no start needs
+    /// With --check, leave out the marks unless they have moved, since no start needs them
     #[arg(long, requires = "check")]
     skip_marks: bool,
 }

@@ -15,6 +15,8 @@ use crate::{ClusterFile, REPLICAS};
 
 const KEYS_FILE: &str = "bucket-keys";
 const BESIDE_THE_BUNDLES: &str = "../marks";
+/// The option that holds an endpoint's own path, which in the URL's path would pass for the bucket.
+const UNDER: &str = "under";
 const FORMS: &str = "marks is a bucket such as \"s3://BUCKET/PREFIX?region=eu-west-1\" or \
                      \"https://HOST/BUCKET/PREFIX\", a folder that begins with / or a dot, or \"operator\"";
 const BUCKET_FORMS: &str =
@@ -63,13 +65,20 @@ impl FromStr for BucketUrl {
             return Err("every host gets this file, so keep the bucket's keys out of the URL");
         }
         let mut steps = url.path().split('/').filter(|step| !step.is_empty());
-        let (endpoint, bucket) = match url.scheme() {
+        let (mut endpoint, bucket) = match url.scheme() {
             "s3" if url.port().is_none() => (None, url.host_str()),
             "http" | "https" => (Some(url.origin().ascii_serialization()), steps.next()),
             _ => return Err(FORMS),
         };
         let (bucket, prefix) = (bucket.ok_or(FORMS)?.to_owned(), Vec::from_iter(steps).join("/"));
-        let region = match Vec::from_iter(url.query_pairs()).as_slice() {
+        let mut options = Vec::from_iter(url.query_pairs());
+        let is_path = |text: &str| text.starts_with('/') && text.chars().all(|c| c.is_ascii_graphic());
+        if let Some(endpoint) = &mut endpoint
+            && let Some((_, path)) = options.pop_if(|(key, path)| key == UNDER && is_path(path))
+        {
+            endpoint.push_str(&path);
+        }
+        let region = match options.as_slice() {
             [] => None,
             [(key, region)] if key == "region" && !region.is_empty() => Some(region.to_string()),
             _ => return Err("the only option of a bucket's URL is ?region="),
@@ -91,16 +100,17 @@ impl BucketUrl {
     }
 
     /// The same bucket and prefix on that server. `None` unless that is a plain URL of HTTP's.
+    ///
+    /// The result is parsed from its own text, so a note or a status that holds the text gives the same place back.
     pub fn at(&self, endpoint: &str, region: &str) -> Option<Self> {
-        let (endpoint, Self { bucket, prefix, .. }) = (endpoint.trim_end_matches('/'), self);
-        let written = format!("{endpoint}/{bucket}/{prefix}?region={region}");
-        written.parse::<Self>().ok()?.endpoint?;
-        Some(Self {
-            written,
-            endpoint: Some(endpoint.to_owned()),
-            region: Some(region.to_owned()),
-            ..self.clone()
-        })
+        let server = Url::parse(endpoint).ok().filter(|url| url.query().or(url.fragment()).is_none())?;
+        let mut url = server.clone();
+        url.set_path(&format!("/{}/{}", self.bucket, self.prefix));
+        let under = Some((UNDER, server.path().trim_end_matches('/'))).filter(|(_, path)| !path.is_empty());
+        url.query_pairs_mut().append_pair("region", region).extend_pairs(under);
+        let place: Self = url.as_str().replace("%2F", "/").parse().ok()?;
+        (place.endpoint.is_some() && (&place.bucket, &place.prefix) == (&self.bucket, &self.prefix))
+            .then_some(place)
     }
 }
 

@@ -34,6 +34,7 @@ def test_the_copy_outlasts_the_nodes_host_and_then_the_cluster(cleanup: ExitStac
         for name in (NODE, "operator"):
             file = cluster.bundle(name) / "cluster.toml"
             file.write_text(f'backup = "{url}"\n{file.read_text()}')
+        cluster.env["gateway"] = {"TMPDIR": str(cluster.bundle(NODE) / "missing")}
         give_keys(cluster.bundle("operator"))
         give_keys(cluster.bundle(NODE), KEY_ID, SECRET)
 

@@ -241,6 +241,40 @@ def test_a_change_of_the_endpoints_variable_voids_the_old_marks(cleanup: ExitSta
     require_wait_for_attest(cluster)
 
 
+def test_a_check_without_the_marks_wants_keys_and_tries_a_new_endpoint(
+    cleanup: ExitStack, bucket: Bucket
+) -> None:
+    in_use = f"HTTP://{bucket.server.address}"
+
+    def edit(cluster: Cluster) -> None:
+        set_marks(cluster, f"s3://{bucket.name}/{bucket.prefix}")
+        for replica in ALL:
+            write_keys(cluster.bundle(replica))
+            cluster.env[f"replica{replica}"] = {"AWS_ENDPOINT_URL": in_use}
+
+    cluster = Cluster(cleanup, edit=edit)
+
+    def complaint(endpoint: str) -> str:
+        command: list[str | Path] = [
+            PROGRAM,
+            "replica",
+            "--check",
+            "--skip-marks",
+            "--dir",
+            cluster.bundle(0),
+        ]
+        env = {"AWS_ENDPOINT_URL": endpoint}
+        done = subprocess.run(command, check=False, capture_output=True, text=True, env=env)
+        return done.stderr if done.returncode else ""
+
+    cluster.await_marks()
+    write_keys(cluster.bundle(0), "another secret")
+    require(not complaint(in_use), "the bucket in use is tried")
+    require("marks at" in complaint(f"{in_use}/elsewhere"), "a new endpoint is not tried")
+    (cluster.bundle(0) / "bucket-keys").unlink()
+    require("has no keys" in complaint(in_use), "a replica would restart with no keys")
+
+
 def test_a_pools_shutdown_ends_the_replicas_before_the_network(cleanup: ExitStack, bucket: Bucket) -> None:
     """The test stands in for systemd, and for the kernel's list of a control group's processes."""
     pool = Pool(cleanup)

@@ -11,6 +11,7 @@ use std::{
 use channel::{ChannelId, Funding};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tempfile::NamedTempFile;
 
 use super::{
     BackupError, Origin,
@@ -27,6 +28,8 @@ pub(super) struct BackupFile {
     was_mended: bool,
     /// How often a reading has missed lines that were held before.
     losses: u64,
+    /// Hashes of peers' names whose loss has bared an earlier name.
+    lost_names: FxHashMap<ChannelId, u64>,
 }
 
 /// The file is only ever appended to or replaced, so its inode and length stand for its contents.
@@ -75,6 +78,7 @@ impl BackupFile {
             length: None,
             was_mended: false,
             losses: 0,
+            lost_names: FxHashMap::default(),
         }
     }
 
@@ -108,6 +112,11 @@ impl BackupFile {
                 this.was_mended = true;
                 this.read_and_mend(&[])?;
             }
+            for line in lines {
+                if let Line::Peer(id, _) = line {
+                    this.lost_names.remove(id);
+                }
+            }
             let text: String =
                 lines.iter().filter(|line| this.note(line)).map(|line| format!("{line}\n")).collect();
             let mut file = OpenOptions::new().append(true).open(&this.path)?;
@@ -122,7 +131,7 @@ impl BackupFile {
         let (origin, mut lines) = (this.lock().origin.clone(), Vec::new());
         let add = |lines: &mut Vec<Line>| {
             let mut this = this.lock();
-            lines.retain(|line| place(&mut this.held, line).is_some_and(|(kept, _)| kept.is_none()));
+            lines.retain(|line| this.lacks(line));
             if lines.is_empty() { Ok(()) } else { this.add(&std::mem::take(lines)).map_err(io::Error::other) }
         };
         format::read(copy, |_, line| match line {
@@ -137,15 +146,26 @@ impl BackupFile {
         add(&mut lines)
     }
 
-    pub fn snapshot(&mut self) -> anyhow::Result<Snapshot> {
-        let (mut lines, mut edition) = (tempfile::tempfile()?, Edition::default());
+    fn lacks(&mut self, line: &Line) -> bool {
+        matches!(line, Line::Peer(id, peer) if self.lost_names.get(id) == Some(&hash(peer)))
+            || place(&mut self.held, line).is_some_and(|(kept, _)| kept.is_none())
+    }
+
+    /// It lies nameless in the backup's folder, since a node may have no temporary one.
+    pub fn snapshot(&mut self) -> Result<Snapshot, BackupError> {
         self.locked(|this| {
             this.read_and_mend(&[])?;
-            edition = edition_at(&this.path)?;
-            this.write_held(&lines)
-        })?;
-        lines.rewind()?;
-        Ok(Snapshot { lines, edition, losses: self.losses })
+            let (mut lines, edition) = (tempfile::tempfile_in(&this.folder)?, edition_at(&this.path)?);
+            this.write_held(&lines)?;
+            lines.rewind()?;
+            Ok(Snapshot { lines, edition, losses: this.losses })
+        })
+    }
+
+    /// For the bucket's copy. It has a name, which a crash would leave behind, so the backup's folder comes second.
+    pub fn scratch(&self) -> Result<NamedTempFile, BackupError> {
+        let file = NamedTempFile::new().or_else(|_| NamedTempFile::new_in(&self.folder));
+        file.map_err(|cause| BackupError::File { path: self.folder.clone(), cause })
     }
 
     /// Reads every line. Makes the file if it is missing, and writes it anew if it is damaged.
@@ -160,19 +180,19 @@ impl BackupFile {
     }
 
     /// A standby, or a writer that has yet to learn that it is fenced, may share the folder.
-    fn locked(&mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> Result<(), BackupError> {
+    fn locked<T>(&mut self, work: impl FnOnce(&mut Self) -> io::Result<T>) -> Result<T, BackupError> {
         let attempt = || {
             if !self.folder.is_dir() {
                 create_folder(&self.folder)?;
             }
             let folder = File::open(&self.folder)?;
             folder.lock()?;
-            let length = work(self).and_then(|()| Ok(fs::metadata(&self.path)?.len()));
-            folder.unlock().and(length)
+            let outcome = work(self).and_then(|made| Ok((made, fs::metadata(&self.path)?.len())));
+            folder.unlock().and(outcome)
         };
-        let length = attempt();
-        self.length = length.as_ref().ok().copied();
-        length.map(drop).map_err(|cause| BackupError::File { path: self.path.clone(), cause })
+        let outcome = attempt();
+        self.length = outcome.as_ref().ok().map(|(_, length)| *length);
+        outcome.map(|(made, _)| made).map_err(|cause| BackupError::File { path: self.path.clone(), cause })
     }
 
     /// Returns whether the line is news.
@@ -199,11 +219,18 @@ impl BackupFile {
             }
             Ok(())
         });
-        let is_kept = |(id, was): (ChannelId, Held)| {
+        // In a sound file that has not shrunk, another name is another writer's news.
+        let (is_harmed, mut has_lost) = (damaged > 0 || self.length_now() < self.length, false);
+        for (id, was) in before {
             let now = self.held.get(&id).copied().unwrap_or_default();
-            now.funding.is_some() >= was.funding.is_some() && now.peer.is_some() >= was.peer.is_some()
-        };
-        if !before.into_iter().all(is_kept) {
+            has_lost |=
+                was.funding.is_some() && now.funding.is_none() || was.peer.is_some() && now.peer.is_none();
+            if let Some((name, _)) = was.peer.zip(now.peer).filter(|(was, now)| is_harmed && was != now) {
+                self.lost_names.entry(id).or_insert(name);
+                has_lost = true;
+            }
+        }
+        if has_lost {
             (self.losses, self.was_mended) = (self.losses + 1, true);
         }
         read.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
@@ -375,6 +402,24 @@ mod tests {
         fs::remove_dir_all(&file.folder).unwrap();
         file.add(&[opening(5)]).unwrap();
         assert!(file.snapshot().unwrap().losses > damaged.losses);
+    }
+
+    #[test]
+    fn a_merge_brings_back_a_peers_lost_name_unless_it_has_a_newer_one() {
+        for newer in [None, Some("bob at sea")] {
+            let folder = tempfile::tempdir().unwrap();
+            let (mut file, copy) = (filled(folder.path()), folder.path().join("copy"));
+            file.add(&[name(2, "bob at work")]).unwrap();
+            let sent = file.snapshot().unwrap();
+            fs::write(&copy, io::read_to_string(sent.lines).unwrap()).unwrap();
+            fs::write(&file.path, fs::read_to_string(&file.path).unwrap().replace("work", "worm")).unwrap();
+            assert!(file.snapshot().unwrap().losses > sent.losses);
+            file.add(newer.map(|newer| name(2, newer)).as_slice()).unwrap();
+            let file = Mutex::new(file);
+            BackupFile::adopt(&file, &copy).unwrap();
+            let peers = Backup::load(&file.lock().path).unwrap().peers;
+            assert_eq!(peers[&ChannelId(2)], newer.unwrap_or("bob at work"));
+        }
     }
 
     #[test]

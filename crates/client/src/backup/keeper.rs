@@ -218,7 +218,11 @@ impl Shared {
     }
 
     fn note_copy(&self, outcome: &anyhow::Result<()>) {
-        let failure = outcome.as_ref().err().map(|cause| format!("its bucket: {cause}"));
+        let failure = outcome.as_ref().err().map(|cause| {
+            let is_local = cause.is::<BackupError>()
+                || matches!(cause.downcast_ref(), Some(marks::Error::Folder { .. }));
+            if is_local { cause.to_string() } else { format!("its bucket: {cause}") }
+        });
         let before = mem::replace(&mut self.work.lock().offsite_failure, failure.clone());
         self.light_lamp();
         match failure {

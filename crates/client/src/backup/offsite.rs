@@ -84,7 +84,7 @@ impl Offsite {
         let mut snapshot = file.lock().snapshot()?;
         // Only the bucket then knows the peers' names, and a cluster that has lost updates lists too few channels.
         if found.is_some() && ours.is_none_or(|sent| sent.losses != snapshot.losses) {
-            let (theirs, losses) = (tempfile::NamedTempFile::new()?, snapshot.losses);
+            let (theirs, losses) = (file.lock().scratch()?, snapshot.losses);
             self.shelf.download(&self.name, theirs.path())?;
             BackupFile::adopt(file, theirs.path())?;
             snapshot = file.lock().snapshot()?;

@@ -91,9 +91,10 @@ fn spawn(replica: &Replica) -> Result<Child> {
     let run = replica.run_folder();
     wire::create_private_folder(&run)?;
     let mut check = Command::from(process::command(replica, &run.join("next.toml"))?);
-    // A start needs no bucket, so only one that the restart would begin to use is proven.
-    let in_use = ClusterFile::load(&run.join(CLUSTER_FILE)).ok().and_then(|file| file.marks);
-    if in_use.is_some() && in_use == replica.cluster_file()?.marks {
+    // A start needs no bucket, so it is proven only if the restart changes it or its keys.
+    let access = |file: ClusterFile| Some((file.marks?, file.bucket_keys_file));
+    let in_use = ClusterFile::load(&run.join(CLUSTER_FILE)).ok().and_then(access);
+    if in_use.is_some() && in_use == access(replica.cluster_file()?) {
         check.arg("--skip-marks");
     }
     check.args(["--wire-version", &WIRE_VERSION.to_string(), "--check"]);

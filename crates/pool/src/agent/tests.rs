@@ -315,14 +315,15 @@ async fn the_last_decision_stops_no_process_of_a_later_release() {
 
 #[tokio::test]
 async fn a_restart_needs_the_bucket_only_if_that_is_new() {
-    for is_new in [false, true] {
-        let mut scene = Scene::new().await;
+    for change in ["zone", "marks", "keys"] {
+        let (mut scene, is_new) = (Scene::new().await, change != "zone");
         scene.set("no-bucket");
         scene.answer(usize::MAX, wire::WIRE_VERSION, None).await;
         let pid = scene.turn().await.pid;
-        scene.edit_cluster_file(|file| match is_new {
-            true => file.marks = Some("/elsewhere".parse().unwrap()),
-            false => file.replicas[1].zone.push('x'),
+        scene.edit_cluster_file(|file| match change {
+            "marks" => file.marks = Some("/elsewhere".parse().unwrap()),
+            "keys" => file.bucket_keys_file = Some("/other-keys".into()),
+            _ => file.replicas[1].zone.push('x'),
         });
         let map = scene.map(|cell| cell.work = Some(Work::Restart { slot: 0 }));
         let after = scene.turn_until(&map, |running| running.pid != pid || running.fault.is_some()).await;
