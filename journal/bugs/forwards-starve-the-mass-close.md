@@ -17,6 +17,6 @@
 | admission leaves the whole bid | 128 | 574 |
 | and premiums leave the insurance | 128 | 0, all in five blocks |
 
-On real processes about 40 were still late, in two runs of two. The insured rate had risen to 300 sat/vB with the fees, and at that rate worn coins made the kept sum grow. It is now valued at the configured or the going rate, and that scene passed in its one run. The test on the virtual clock does not show this last part.
+On real processes about 40 were still late, in two runs of two. The insured rate had risen to 300 sat/vB with the fees, and at that rate worn coins made the kept sum grow. It is now valued at the configured or the going rate, and that scene passed in its one run. In `worn_coins_do_not_swell_the_insurance_that_ordered_closes_have_to_leave`, 3 of 16 closes are late without this.
 
 **The price.** The recommended wallet for 10,000 channels admits two fifths as many large forwards. `status` raises its advice with each that is pending.

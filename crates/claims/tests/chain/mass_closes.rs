@@ -5,7 +5,7 @@ use channel::Direction::{Offered, Received};
 use quorumwatch_claims::Reserve;
 
 use crate::forwards::cause;
-use crate::large_coins::world_at;
+use crate::large_coins::{Debts, world_at};
 use crate::world::World;
 
 const WAITING: &str = "waiting for fee coins";
@@ -35,6 +35,18 @@ fn the_promised_closes_are_in_time_beside_all_the_forwards_that_were_admitted() 
     assert!((100..1_000).contains(&admitted), "{admitted}");
     assert_eq!(close_at(&mut world, &crowd, 200, 6), 0, "beside {admitted} forwards");
     assert!(!world.has_alarm("fee"), "{:?}", world.status(0).alarms);
+}
+
+/// The insured rate rises to 300 sat/vB, at which these coins are worth a quarter less than at the going one.
+#[test]
+fn worn_coins_do_not_swell_the_insurance_that_ordered_closes_have_to_leave() {
+    let mut world = world_at(2, &[40_000; 100]).without_padding();
+    world.promise_closes(0);
+    let debts = Vec::from_iter((0..4).map(|_| Debts::new(&mut world, 1, 2_000_000, 40)));
+    let crowd = world.open_many(16);
+    world.wait(2_000);
+    assert_eq!(close_at(&mut world, &crowd, 200, 6), 0);
+    assert!(debts.iter().all(|debt| debt.won(&mut world) == 1));
 }
 
 #[test]
