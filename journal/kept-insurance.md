@@ -18,7 +18,8 @@ No record says which HTLCs were admitted. An offer with no incoming HTLC of its 
 | Serve own payments last | Not built. They would still spend the margin between today's rate and the insured one. |
 | Keep the others today's whole insured rate | Not built. That rises with fees, and would take what a forward from an unguarded channel was admitted with. |
 | Raise each reservation to 1.25 times the insured rate, or not at all | Won the open seed, and lost 2 of 240 fresh blind sieges that had been won before: 7000054 and 7001044. What was kept for the inputs of small coins, or was too little for a whole raise, could be spent by nobody. |
-| **Raise in three steps, and leave in the surplus what is too little for the first** | Wins all three. Of 353 further blind sieges with ordered closes, [one lost an HTLC](bugs/unguided-closes-undercut-a-forward.md). None of 150 with sight did. |
+| Raise in three steps, and leave in the surplus what is too little for the first | Wins all three. Of 353 further blind sieges with ordered closes, [one lost an HTLC](bugs/unguided-closes-undercut-a-forward.md). None of 150 with sight did. |
+| **The same, and give what is too little for a later step to the HTLC with the lowest rate** | Wins that seed too. Of 907 fresh blind sieges with ordered closes, [one lost an HTLC](bugs/blind-timeout-is-never-mined.md), as it does without this. None of 268 with sight did. |
 
 The steps are the bare insured rate, a margin of a quarter, and the inputs of small coins.
 

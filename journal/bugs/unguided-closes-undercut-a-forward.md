@@ -1,17 +1,15 @@
-# With no fee data, ordered closes can cost an admitted HTLC
+# With no fee data, a forward could be lost beside the insurance that was kept for it
 
-- State: open
+- State: fixed
 - Harm: money
 - Found by: a test, in 1 of 353 fresh blind sieges with ordered closes
-- Test: `closes_with_no_rate_to_go_by_leave_enough_for_a_late_forward` in `crates/claims/tests/chain/insured.rs`
+- Test: `a_late_forward_may_spend_insurance_that_falls_short_of_a_whole_step` in `crates/claims/tests/chain/insured.rs`
 
-**How it shows.** In seed 8001130 no node has estimates or `getblockstats`, forty closes are ordered, and blocks ask exactly the insured 75 sat/vB. Two HTLCs are won. A forward of 194,201 sat, which expires later, is left coins worth 48,000 sat and needs 59,000.
-The seed was won before [the ledger kept the insurance](../kept-insurance.md), when seed 903258 was lost. The two designs were not compared over many seeds.
+**How it showed.** In seed 8001130 no node has estimates or `getblockstats`, forty closes are ordered, and blocks ask exactly the insured 75 sat/vB. Two HTLCs were won. The close for a forward of 194,201 sat stayed at 47,045 sat, about 67 sat/vB, until the forward was lost.
 
-**Cause.** Not traced. The ordered closes left coins worth about 132,000 sat, where the three HTLCs needed 139,000 with no margin. They are still granted fees from a sum that is valued at the estimate, and their change is worthless at the insured rate.
+**Cause.** The ordered closes were suspected, but they had left the whole insurance. [The ledger](../kept-insurance.md) kept 122,367 sat for this forward, and raised its reservation by whole steps. The last step, which pays for the inputs of small coins, cost about 100 sat more than that, since the commitment's own fee does not grow with the rate.
+So the reservation stayed at 72,614 sat, and nobody could spend the other 49,753. The close had four coins, and their inputs took it past its part.
 
-**Tried.** Nothing for this seed.
+**Fix.** What is too little for a whole step raises the HTLC with the lowest rate as far as it goes. That money was in no reservation and no surplus, so no other grant shrinks.
 
-**Next.** While blind, charge a close the whole of any coin whose change would be worthless.
-
-**Until it is mended,** let every replica's Bitcoin node answer `getblockstats`.
+**Not changed.** A blind claim keeps the coins that it took at a low bid, even once they cost more than they bring. This close had two such.

@@ -432,9 +432,14 @@ fn what_is_kept_for_blind_claims_pays_for_small_coins_too() {
 }
 
 #[test]
-fn closes_with_no_rate_to_go_by_leave_enough_for_a_late_forward() {
-    let lost = Siege::blind_and(8_001_130, &[Twist::Closes, Twist::Unguided]).play().1.len();
-    open_bug::expect_failure!("unguided-closes-undercut-a-forward", lost, right: 0, today: 1);
+fn a_late_forward_may_spend_insurance_that_falls_short_of_a_whole_step() {
+    assert_eq!(Siege::blind_and(8_001_130, &[Twist::Closes, Twist::Unguided]).play(), (3, vec![]));
+}
+
+#[test]
+fn a_blind_timeout_is_mined_while_a_coin_can_pay_for_it() {
+    let lost = Siege::blind_and(9_120_082, &[Twist::Closes, Twist::Unguided]).play().1.len();
+    open_bug::expect_failure!("blind-timeout-is-never-mined", lost, right: 0, today: 1);
 }
 
 #[test]

@@ -171,6 +171,14 @@ impl<'a> Account<'a> {
         }
     }
 
+    /// Gives one HTLC the highest rate up to `most` that what is `left` pays for.
+    fn raise_towards(&mut self, place: usize, most: Prices, left_sat: &mut u64) {
+        for bit in (0..=most.sat_per_kwu.max(1).ilog2()).rev() {
+            let sat_per_kwu = self.htlcs[place].1.unwrap_or_default().sat_per_kwu + (1 << bit);
+            self.raise(place, most.min(Prices { sat_per_kwu }), left_sat);
+        }
+    }
+
     /// Puts the HTLCs in the order in which they are to be reserved for, and gives each one's value over its cost.
     /// The first ones have to pay for the close, so they all count as the best run of them does.
     fn rank(&mut self, prices: Prices, height: u32) -> Vec<u64> {
@@ -236,6 +244,11 @@ impl Accounts<'_> {
             if places.iter().any(|&(_, number, place)| self.0[number].1.htlcs[place].1 < Some(steps[0])) {
                 return sat;
             }
+        }
+        // Nobody else may spend the rest, and it may be a few satoshis short of a whole step.
+        let lowest = places.iter().min_by_key(|&&(_, number, place)| self.0[number].1.htlcs[place].1);
+        if let Some(&(_, number, place)) = lowest {
+            self.0[number].1.raise_towards(place, steps[2], &mut sat);
         }
         0
     }
