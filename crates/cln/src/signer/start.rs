@@ -198,7 +198,7 @@ impl Node {
     async fn get_level(&'static self, listing: Listing, loaded: Loaded, is_tied: bool) -> Result<()> {
         let writer = self.connect(&listing).await?;
         let events = writer.events();
-        self.check_bundle(&listing).await?;
+        self.check_bundle(&listing, is_tied).await?;
         let (mut survey, strangers) = tokio::select! {
             survey = self.survey(&listing) => survey?,
             never = self.note_if_stalled() => match never {},
@@ -273,12 +273,17 @@ impl Node {
     }
 
     /// Under another node's or cluster's bundle every channel would seem unknown, and so to owe nothing. A spent one
-    /// binds no bundle, unless its cluster may yet have to claim an HTLC. It is lost, and the chain ends what it offered.
-    async fn check_bundle(&'static self, listing: &Listing) -> Result<()> {
+    /// binds no bundle, unless its cluster may yet have to claim an HTLC, or to allow a forward's refund. It is lost, and
+    /// the chain ends what it offered.
+    async fn check_bundle(&'static self, listing: &Listing, is_tied: bool) -> Result<()> {
         let height = self.rpc().await.height().await?;
-        let binds = |listed: &Listed| {
+        // Once the node has moved, a new payment with an old hash must not stop its start.
+        let sources = incoming(listing).filter(|one| !is_tied && one.htlc.cltv_expiry > height);
+        let sources = Vec::from_iter(sources.map(|one| one.htlc.payment_hash));
+        let binds = |channel: &Channel, listed: &Listed| {
             listed.phase() < Phase::Spent
                 || listed.htlcs(Direction::Received).any(|(_, htlc)| htlc.cltv_expiry > height)
+                || channel.with(|rules| sources.iter().any(|hash| rules.has_offered(*hash)))
         };
         let check = |(channel, binds): (Arc<Channel>, bool)| async move {
             let keys = self.insist(|writer| writer.keys(channel.id)).await;
@@ -292,7 +297,11 @@ impl Node {
             }
             Ok(())
         };
-        let guarded = listing.values().filter_map(|listed| Some((self.guarded(listed.id())?, binds(listed))));
+        let guarded = listing.values().filter_map(|listed| {
+            let channel = self.guarded(listed.id())?;
+            let binds = binds(&channel, listed);
+            Some((channel, binds))
+        });
         // The open ones are all of one bundle.
         let (open, closing): (Vec<_>, Vec<_>) =
             guarded.partition(|(channel, _)| listing[&channel.bolt_id].phase() == Phase::Open);

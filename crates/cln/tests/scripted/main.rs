@@ -177,6 +177,7 @@ fn main() -> Result<()> {
         spent::with_no_cluster_the_chain_ends_each_htlc,
         spent::so_it_does_under_a_new_cluster_which_refunds_nothing,
         spent::a_channel_binds_its_bundle_while_an_htlc_can_be_claimed,
+        spent::so_it_does_while_a_forward_can_be_refunded,
         starts::a_later_line_for_a_daemon_is_refused,
         starts::a_first_start_fences_no_other_program,
         starts::a_new_journal_hides_no_wrong_bundle,

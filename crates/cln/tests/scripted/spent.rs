@@ -82,6 +82,7 @@ pub fn so_it_does_under_a_new_cluster_which_refunds_nothing(node: &mut Node) -> 
     node.commit(down, |row| row.add(htlc(Direction::Offered, PREIMAGE)))?;
     spend(node, down);
     under_a_new_cluster(node, |moved| {
+        moved.database.lock().height = EXPIRY;
         let [_] = moved.start_with()?;
         moved.start()?;
         moved.connect(up)?;
@@ -98,6 +99,23 @@ pub fn a_channel_binds_its_bundle_while_an_htlc_can_be_claimed(node: &mut Node) 
         moved.refuses_to_start("opened with another bundle")?;
         moved.database.lock().height = EXPIRY;
         moved.command(&["takeover"])?;
+        moved.start()
+    })
+}
+
+/// Only the old cluster can tell that it has failed, so a new one would hold its refund until the payer closes.
+pub fn so_it_does_while_a_forward_can_be_refunded(node: &mut Node) -> Result<()> {
+    let (up, [down]) = (node.add_unguarded()?, node.start_with()?);
+    node.connect(up)?;
+    node.forward(up, down, UNCLAIMED)?;
+    spend(node, down);
+    under_a_new_cluster(node, |moved| {
+        moved.refuses_to_start("opened with another bundle")?;
+        let height = std::mem::replace(&mut moved.database.lock().height, EXPIRY);
+        moved.command(&["takeover"])?;
+        moved.start()?;
+        // As for a new payment with that hash, which must not stop a node that has moved.
+        moved.database.lock().height = height;
         moved.start()
     })
 }
