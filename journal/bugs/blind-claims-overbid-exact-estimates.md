@@ -10,3 +10,5 @@
 **Cause.** Blind claims took today's insured rate for the one that admission had counted. It rises with the estimates.
 
 **Fix.** They are lifted above the going rate only as far as the wallet covers every HTLC.
+
+**That fix lost an HTLC of its own,** as a tester found. A hundred HTLCs that nobody had admitted, 500 blocks from their expiry, lowered the bid of an admitted one in its last blocks. Up to the configured rate only the near ones count now, and `distant_htlcs_that_nobody_admitted_lower_no_blind_bid` in `own_claims.rs` shows it. With only two coins the second loss [is smaller, but remains](blind-bids-burn-a-wallet-of-few-coins.md).

@@ -12,3 +12,5 @@
 **Fix.** An offer with no incoming HTLC of its hash gets only what the other HTLCs are not insured with. [The ledger keeps that sum](../kept-insurance.md) out of its surplus.
 
 **What is left.** The sum goes by the configured rate or the going rate, with a margin of a quarter. An HTLC that was admitted above 133 sat/vB has no more than that against own payments.
+
+**That fix starved forwards from unguarded channels,** which pass for own payments, as a tester found. HTLCs that nobody had admitted took the whole wallet for their insurance, and so did admitted ones in a wallet of small coins, whose worth was counted at another rate than their need. Others that the wallet could not win anyway now keep nothing, and both are counted at one rate. [A band remains](unasked-htlcs-starve-an-unguarded-forward.md). The test of small coins passed before the mend too, so only the tester's scene on real processes showed that case.

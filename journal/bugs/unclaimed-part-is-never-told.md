@@ -11,3 +11,5 @@
 
 **Fix.** It is withheld only for an HTLC that is told as paid, or that only a revoked commitment lists. A node that has the preimage settles upstream on it.
 Two older tests expected a saved preimage to clear `unclaimed_htlcs`. They now require that it stays, and is not shown as paid.
+
+**A sibling.** The gateway's read still left such an HTLC out, as a tester found. It now goes by what is paid too, and `a_read_shows_an_unclaimed_htlc…` in `crates/gateway/src/replies.rs` shows that.

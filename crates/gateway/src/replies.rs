@@ -78,7 +78,7 @@ pub(crate) fn channel(record: &View, on_chain: &OnChain, ticket: u64) -> pb::Cha
     // The chain is not asked about a pruned channel.
     let failures = BTreeSet::from_iter(stored.iter().filter(|_| record.pruned).chain(&on_chain.failed_htlcs));
     let unpaid = failures.into_iter().filter(stands);
-    let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !known.contains(&htlc.payment_hash));
+    let unspent = on_chain.unclaimed_htlcs.iter().filter(|htlc| !paid.contains(&htlc.payment_hash));
     pb::Channel {
         channel: record.id.id.0,
         phase: phase(&ChannelBrief::of(record)).into(),
@@ -199,5 +199,23 @@ mod tests {
         let view = View { record: record.into(), is_undecided: false, awaits_replica: false };
         let read = channel(&view, &OnChain::default(), 0);
         assert_eq!((read.failed_htlcs, read.preimages.len()), (vec![failed(&part)], 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use channel::{ChannelName, Preimage};
+    use quorum::Fact;
+
+    use super::*;
+
+    #[test]
+    fn a_read_shows_an_unclaimed_htlc_whose_preimage_came_from_another_part() {
+        let (preimage, mut record) =
+            (Preimage([7; 32]), quorum::Channel::empty(ChannelName::of_first_node(1)));
+        record.facts.push(Fact::Preimage(preimage));
+        let htlc = UnclaimedHtlc { payment_hash: preimage.hash(), cltv_expiry: 500, claimable_sat: 15_000 };
+        let shown = channel(&record, &OnChain { unclaimed_htlcs: vec![htlc], ..OnChain::default() }, 0);
+        assert_eq!((shown.preimages.len(), shown.paid_hashes.len(), shown.unclaimed_htlcs.len()), (1, 0, 1));
     }
 }

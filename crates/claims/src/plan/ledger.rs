@@ -49,8 +49,9 @@ pub(crate) struct Loan {
 #[derive(Clone, Copy)]
 pub(crate) struct Insurance {
     pub sat: u64,
-    /// What it and the whole wallet are worth at that rate, where further inputs cost more.
+    /// What it is worth at that rate, where further inputs cost more.
     pub worth_sat: u64,
+    /// What the whole wallet is worth at the rate by which [`OwnPayments`] counts the other HTLCs.
     pub of_worth_sat: u64,
     /// Some HTLCs are beyond it.
     pub is_partial: bool,
@@ -97,7 +98,9 @@ impl Ledger {
         let supply_sat = held_sat - against_pins_sat.values().sum::<u64>();
         let beside = |others_sat| {
             let kept_sat = in_proportion(held_sat, others_sat, insurance.of_worth_sat.max(1));
-            supply_sat.saturating_sub(kept_sat.min(insurance.sat))
+            // Not all of so many were admitted, and an offer may be a forward that was. So all go by their merit.
+            let may_be_admitted = in_proportion(kept_sat, BARE_PERCENT, RESERVED_PERCENT) <= held_sat;
+            supply_sat.saturating_sub(if may_be_admitted { kept_sat.min(insurance.sat) } else { 0 })
         };
         let purses =
             Purses { own_sat: beside(own.others_sat), with_distant_sat: beside(own.near_others_sat) };

@@ -91,7 +91,15 @@ impl Unseen {
             let insured_sat: u64 = exposure.nodes().values().map(|node| node.insured_sat(rates)).sum();
             let others_sat =
                 in_proportion(own.others_sat, rates.insured.sat_per_kwu, own.insured.sat_per_kwu);
-            let insured = covered_rate(rates, if others_sat > 0 { others_sat } else { insured_sat }, wallet);
+            let for_all = covered_rate(rates, if others_sat > 0 { others_sat } else { insured_sat }, wallet);
+            // Distant HTLCs that nobody admitted must not lower what the near ones were admitted with.
+            let least = FeeRate::from_sat_per_kwu(rates.surely_insured.sat_per_kwu);
+            let insured = if for_all >= least {
+                for_all
+            } else {
+                let near = exposure.near().map(|(id, channel)| (id.node, channel.clone()));
+                for_all.max(covered_rate(rates, Exposure::needs_sat(near, rates).0, wallet).min(least))
+            };
             let insured_sat = in_proportion(insured_sat, insured.to_sat_per_kwu(), rates.insured.sat_per_kwu);
             let held_sat = wallet.can_pay(insured).to_sat();
             let ceiling = match held_sat.checked_div(IF_DIVIDED * insured_sat) {

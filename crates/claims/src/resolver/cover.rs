@@ -76,18 +76,19 @@ impl Engine {
         let insured_sat = self.forecast.cover.insured_sat.max(held.to_sat() - promised_sat).min(need_sat);
         self.forecast.cover.insured_sat = insured_sat;
         let (held_sat, kept_sat) = (held.to_sat(), insured_sat.min(held.to_sat()));
+        let least = FeeRate::from_sat_per_kwu(rates.surely_insured.sat_per_kwu);
+        let of_worth_sat = self.wallet.worth(least, |coin| coin.value).to_sat();
         let sat = if is_unseen && kept_sat > 0 {
             // The supply is counted at the estimate, and what every input costs beyond that may be gone already.
             supply_sat.saturating_sub(held_sat - kept_sat).max(kept_sat.min(supply_sat))
         } else {
             // At a rate that has risen since admission, the sum would grow with every coin that closes wear down.
-            let rate = FeeRate::from_sat_per_kwu(rates.surely_insured.sat_per_kwu);
-            in_proportion(supply_sat, kept_sat, self.wallet.worth(rate, |coin| coin.value).to_sat().max(1))
+            in_proportion(supply_sat, kept_sat, of_worth_sat.max(1))
         };
         Insurance {
             sat,
             worth_sat: kept_sat,
-            of_worth_sat: held_sat,
+            of_worth_sat,
             is_partial: kept_sat < need_sat,
             is_due: is_unseen,
         }
