@@ -46,4 +46,4 @@ A backup may be older than a revocation, and a thief of the folder can revoke wi
 | Bound a series by the clock | A replica with a wrong clock would refuse a true revocation |
 | **Learn the replicas' lists before issuing** | Chosen |
 
-The highest series still lets its member in, since a certificate is refused only below the stored one. It only uses up that member's revocations, and a rotation does their job. A replica's list has the format of the folder's, so an offline folder can be given a copy.
+The highest series still lets its member in, since a certificate is refused only below the stored one. It only uses up that member's revocations, and a rotation does their job. A replica's list has the format of the folder's, so it can be appended to an offline folder's. The highest series of each member stands: a copy over the folder's list would forget the revocations that no replica has heard of.

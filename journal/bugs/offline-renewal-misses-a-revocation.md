@@ -5,7 +5,7 @@
 - Found by: a tester of the operator's tools
 - Test: `test_nor_does_one_that_reaches_no_replica` in `testing/faults/tests/test_certificates.py`
 
-**How it showed.** The member is refused at its next connection. The command says that no majority answered, and names the remedy: copy a replica's `revoked` into `authority`, and renew again.
+**How it showed.** The member is refused at its next connection. The command says that no majority answered, and names the remedy: append a replica's `revoked` to the one in `authority`, and renew again.
 
 **Cause.** Nothing on that machine knows of the revocation.
 

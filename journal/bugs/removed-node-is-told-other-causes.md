@@ -9,6 +9,6 @@
 
 **Cause.** Calls ended as `Fenced` whatever had ended the writer, and `node list` took refusals for silence.
 
-**Fix.** A client that never had an epoch ends its calls with the true cause. The gateway asks its writer whether the node was removed, and refuses later calls with that.
+**Fix.** A client that never had an epoch ends its calls with the true cause. The gateway asks its writer whether the node was removed, and says so to later calls. They stay `fenced`: a first version refused them, and a tester showed that a saved step's resend then heard "nothing changed".
 
 **What stays.** A running writer of the Rust library still ends as `Fenced`, on which the connectors stop. `Writer::is_removed` tells the two apart.

@@ -40,6 +40,12 @@ pub(crate) fn status(error: Error) -> Status {
     with_trailer(status, CAUSE_TRAILER, cause.as_str_name())
 }
 
+/// It counts as fenced, since the node must stop, and a step that it resends may be saved.
+pub(crate) fn removed() -> Status {
+    let fenced = status(Error::Fenced);
+    Status::with_metadata(fenced.code(), Refusal::NodeRemoved.to_string(), fenced.metadata().clone())
+}
+
 /// A refusal by one of the gateway's own limits.
 pub(crate) fn busy(cause: &str) -> Status {
     let overloaded = refused(Refusal::Overloaded);

@@ -200,22 +200,15 @@ mod tests {
         let read = channel(&view, &OnChain::default(), 0);
         assert_eq!((read.failed_htlcs, read.preimages.len()), (vec![failed(&part)], 1));
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use channel::{ChannelName, Preimage};
-    use quorum::Fact;
-
-    use super::*;
 
     #[test]
     fn a_read_shows_an_unclaimed_htlc_whose_preimage_came_from_another_part() {
-        let (preimage, mut record) =
-            (Preimage([7; 32]), quorum::Channel::empty(ChannelName::of_first_node(1)));
-        record.facts.push(Fact::Preimage(preimage));
+        let preimage = channel::Preimage([7; 32]);
+        let facts = [Fact::Preimage(preimage)].into_iter().collect();
+        let record = Channel { facts, ..Channel::empty(channel::ChannelName::of_first_node(1)) };
+        let view = View { record: record.into(), is_undecided: false, awaits_replica: false };
         let htlc = UnclaimedHtlc { payment_hash: preimage.hash(), cltv_expiry: 500, claimable_sat: 15_000 };
-        let shown = channel(&record, &OnChain { unclaimed_htlcs: vec![htlc], ..OnChain::default() }, 0);
-        assert_eq!((shown.preimages.len(), shown.paid_hashes.len(), shown.unclaimed_htlcs.len()), (1, 0, 1));
+        let read = channel(&view, &OnChain { unclaimed_htlcs: vec![htlc], ..OnChain::default() }, 0);
+        assert_eq!((read.preimages.len(), read.paid_hashes.len(), read.unclaimed_htlcs.len()), (1, 0, 1));
     }
 }

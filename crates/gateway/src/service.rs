@@ -106,7 +106,7 @@ impl Service {
         // Some calls are answered without the writer, and a replaced gateway must answer none.
         match writer.finished().now_or_never() {
             None => Ok(writer),
-            Some(_) if writer.is_removed() => Err(refused(Refusal::NodeRemoved)),
+            Some(_) if writer.is_removed() => Err(crate::errors::removed()),
             Some(error) => Err(status(error)),
         }
     }

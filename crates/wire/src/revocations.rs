@@ -66,7 +66,11 @@ impl Revocations {
         let text = read_text(path)?;
         let words = Vec::from_iter(text.split_whitespace());
         let entries = words.chunks(2).map(|pair| Member::from_label(pair[0]).zip(pair.get(1)?.parse().ok()));
-        *stored = entries.collect::<Option<_>>().ok_or_else(|| ConfigError::new(path, "it is damaged"))?;
+        let mut entries =
+            entries.collect::<Option<Vec<_>>>().ok_or_else(|| ConfigError::new(path, "it is damaged"))?;
+        // The operator may have joined several lists, and the last of a member's entries stands.
+        entries.sort_unstable();
+        stored.extend(entries);
         self.known.lock().least = stored.clone();
         Ok(())
     }

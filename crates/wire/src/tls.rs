@@ -65,7 +65,7 @@ pub struct Credentials {
 impl Credentials {
     pub fn load(bundle: &Path) -> Result<Self, ConfigError> {
         let Identity { cluster, member, .. } = Identity::load(bundle)?;
-        client_config(bundle, member)?;
+        client_config(bundle, (cluster, member))?;
         Ok(Self { bundle: bundle.to_owned(), cluster, member })
     }
 
@@ -82,8 +82,8 @@ impl Credentials {
     }
 
     pub async fn client_config(&self) -> Result<ClientConfig, ConfigError> {
-        let member = self.member;
-        let config = self.read(move |bundle| client_config(bundle, member)).await?;
+        let own = (self.cluster, self.member);
+        let config = self.read(move |bundle| client_config(bundle, own)).await?;
         if IN_USE.borrow().get(&self.bundle).is_some_and(InUse::serves_the_revoked) {
             let cause = "it is new, and is used once the calls from before the revocation have ended";
             return Err(ConfigError::new(&self.bundle.join(IDENTITY_FILE), cause));
@@ -93,8 +93,8 @@ impl Credentials {
 
     /// Admits only holders of a certificate from a trusted authority.
     pub async fn server_config(&self) -> Result<ServerConfig, ConfigError> {
-        let member = self.member;
-        self.read(move |bundle| server_config(bundle, member)).await
+        let own = (self.cluster, self.member);
+        self.read(move |bundle| server_config(bundle, own)).await
     }
 
     /// Answers a caller's handshake. Until its first message is whole, it costs no file read and no signature.
@@ -197,23 +197,23 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
-fn client_config(bundle: &Path, member: Member) -> Result<ClientConfig, ConfigError> {
+fn client_config(bundle: &Path, own: (ClusterId, Member)) -> Result<ClientConfig, ConfigError> {
     let mut config = ClientConfig::builder_with_details(provider(), Arc::new(Clock::of(bundle)?))
         .with_protocol_versions(&[&TLS13])
         .in_file(bundle)?
         .with_root_certificates(roots(bundle)?)
-        .with_client_cert_resolver(own_key(bundle, member)?);
+        .with_client_cert_resolver(own_key(bundle, own)?);
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.resumption = Resumption::disabled();
     Ok(config)
 }
 
-fn server_config(bundle: &Path, member: Member) -> Result<ServerConfig, ConfigError> {
+fn server_config(bundle: &Path, own: (ClusterId, Member)) -> Result<ServerConfig, ConfigError> {
     let mut config = ServerConfig::builder_with_details(provider(), Arc::new(Clock::of(bundle)?))
         .with_protocol_versions(&[&TLS13])
         .in_file(bundle)?
         .with_client_cert_verifier(verifier(bundle)?)
-        .with_cert_resolver(own_key(bundle, member)?);
+        .with_cert_resolver(own_key(bundle, own)?);
     config.alpn_protocols = vec![ALPN.to_vec()];
     config.send_tls13_tickets = 0;
     Ok(config)
@@ -232,11 +232,18 @@ fn roots(bundle: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
 }
 
 /// Another member's files may have been copied here by mistake. A process must never speak in that name.
-fn own_key(bundle: &Path, member: Member) -> Result<Arc<SingleCertAndKey>, ConfigError> {
+fn own_key(
+    bundle: &Path,
+    (cluster, member): (ClusterId, Member),
+) -> Result<Arc<SingleCertAndKey>, ConfigError> {
     let path = bundle.join(IDENTITY_FILE);
     let pem = PemFile::read(&path)?;
     let certificate = pem.certificate()?;
-    let Identity { member: named, series, .. } = Identity::of(&certificate).in_file(&path)?;
+    let Identity { cluster: its, member: named, series, .. } = Identity::of(&certificate).in_file(&path)?;
+    // Its series would pass for a revocation here.
+    if its != cluster {
+        return Err(ConfigError::new(&path, "is of another cluster; copy the right file here"));
+    }
     if named != member {
         return Err(ConfigError::new(
             &path,

@@ -359,3 +359,27 @@ async fn each_authority_of_a_joined_file_counts() {
         dial(&dir.join("node"), 0, &address).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn another_clusters_certificate_revokes_no_caller() {
+    let (dir, other) = (provisioned(), provisioned());
+    let (bundle, own) = (dir.path().join("node"), dir.path().join("node").join(IDENTITY_FILE));
+    let (node, caller) = (Credentials::load(&bundle).unwrap(), Identity::load(&bundle).unwrap());
+    revoke_certificates(other.path(), Member::Node).unwrap();
+    fs::copy(other.path().join("node").join(IDENTITY_FILE), own).unwrap();
+    assert!(node.server_config().await.is_err());
+    assert!(node.pass_for(&caller).is_ok());
+}
+
+#[test]
+fn an_older_list_of_revocations_that_is_appended_lowers_no_series() {
+    let dir = provisioned();
+    let (series, list) = (
+        revoke_certificates(dir.path(), Member::Node).unwrap(),
+        dir.path().join("authority").join(REVOKED_FILE),
+    );
+    let newer = fs::read_to_string(&list).unwrap();
+    fs::write(list, format!("{newer}{}", newer.replace(&series.to_string(), "5"))).unwrap();
+    renew_certificates(dir.path()).unwrap();
+    assert_eq!(Identity::load(&dir.path().join("node")).unwrap().series, series);
+}

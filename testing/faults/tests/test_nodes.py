@@ -186,7 +186,7 @@ def test_a_removed_node_is_told_so_by_its_gateway_and_by_each_command(cluster: C
     channel = Channel(paris)
     cluster.node_command("remove", "paris", "--yes").check_returncode()
     until(lambda: "has been removed" in paris.log(paris.gateway), "the gateway to learn it")
-    with pytest.raises(quorumwatch.Refused, match="removed"):
+    with pytest.raises(quorumwatch.Fenced, match="removed"):
         channel.update(1_000_000)
     # Which answer comes first is a race.
     for words in [["node", "list"], ["close", f"{channel.id:016x}"]] * 10:

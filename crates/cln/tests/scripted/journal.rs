@@ -122,10 +122,13 @@ pub fn a_migration_survives_a_crash_between_any_two_rows(node: &mut Node) -> Res
         dies_after(node, changes)?;
         node.start()?;
         ensure!(encoded(node) == expected, "the journal has changed after a crash at row {changes}");
+        // The signer saves it only after the start, and the next line kills the signer.
+        until("the preimage", || {
+            node.record(up).is_ok_and(|it| it.preimages().any(|saved| saved == PREIMAGE))
+        })?;
         ensure!(!would_0_6_start(node)?, "0.6.0 would start on a journal that is old");
     }
     ensure!(fs::read(node.home.join("hsm_secret"))? != SECRET, "the secret is not sealed");
-    ensure!(node.record(up)?.preimages().any(|saved| saved == PREIMAGE), "the preimage is dropped");
     lose_the_folder(node)?;
     node.start()?;
     for dbid in [up, idle] {

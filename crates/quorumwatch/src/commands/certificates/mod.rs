@@ -62,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let caveat = is_offline.then(|| {
         format!(
             "\nNo majority answered, so only this folder's revocations count. If another copy has revoked a member, \
-             first copy `{REVOKED_FILE}` from a replica's store into `authority`, and run `certificates renew`."
+             first append `{REVOKED_FILE}` from a replica's store to the one in `authority`, and run `certificates renew`."
         )
     });
     let report = |done: &str, next| {
