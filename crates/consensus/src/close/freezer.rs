@@ -360,14 +360,14 @@ impl Task {
         if view.pruned {
             return None;
         }
+        // This replica may have missed the doubt or the proof. The watcher's freeze goes on, since a peer's close needs it.
+        if view.is_left_to_peer() {
+            self.orders.drain(..).for_each(|order| order.refuse(core, Refusal::ClusterBehind));
+        }
         let state = state_to_freeze(&view);
         if state == Chosen::NoState && view.seal.is_none() {
             self.give_up(core, &view, Invalid::UnknownChannel.into());
             return None;
-        }
-        // This replica may have missed the doubt. The watcher's freeze goes on, since a peer's close needs it.
-        if view.is_in_doubt() {
-            self.orders.drain(..).for_each(|order| order.refuse(core, Refusal::ClusterBehind));
         }
         let is_settled = !self.for_htlcs.is_empty() && !lists_any(&view, &self.for_htlcs);
         self.wanted.take_if(|_| is_settled || core.now > self.wanted_at + REASON_KEEPS + patience);

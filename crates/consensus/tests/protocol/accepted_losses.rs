@@ -52,3 +52,23 @@ fn a_peers_close_at_a_lost_commitment_puts_no_channel_in_doubt() {
         assert_eq!([B, NEW].map(|id| bench.record(0, id).is_in_doubt()), [is_news; 2]);
     }
 }
+
+#[test]
+fn a_replica_that_has_missed_the_proof_takes_no_order() {
+    for (first, id) in replicas().flat_map(|first| [(first, A), (first, LOST)]) {
+        let mut bench = Bench::new();
+        let mut backups = bench.disks.clone();
+        bench.open(LOST);
+        let secret = revoke(&mut bench, id);
+        bench.silence_writers();
+        backups.iter_mut().for_each(|disk| disk.image.meta.setback = Setback::Accepted);
+        roll_back(&mut bench, &backups);
+        let (writer, deaf) = (bench.new_writer(), [first, (first + 1) % 5].map(Address::Replica));
+        bench.pass_only(move |_, to, message| match message.body {
+            Body::Request(Request::Prove(_)) => !deaf.contains(&to),
+            _ => !matches!(message.body, Body::Request(Request::Changes(_))),
+        });
+        assert_eq!(check(&mut bench, writer, id, secret), Verdict::Behind);
+        assert_eq!(bench.close(writer, id), BEHIND, "{id}, with {first} deaf");
+    }
+}
