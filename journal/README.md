@@ -81,6 +81,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [room-in-blocks](room-in-blocks.md) | Claims with days left wait while closes need the blocks | Without that, 549 of 10,000 closes were late |
 | [closes-before-updates](closes-before-updates.md) | Peers have a thread of their own, and updates give way to closes | In overload 50 of 50 cheats are punished in two blocks, where most were late |
 | [insured-rate](insured-rate.md) | An HTLC is admitted only if the wallet can win it at one insured rate | What runs out is coins, and a spike after admission cannot be declined |
+| [kept-insurance](kept-insurance.md) | The ledger keeps what insures the admitted HTLCs | A cushion in the surplus was spent by own payments and blind claims |
 | [own-payments](own-payments.md) | The writer tells its own payments from forwards by itself | A short wallet had cost each offer a round trip |
 | [one-valuation](one-valuation.md) | Admission and the ledger keep the same books | Three admitted forwards were lost under flat fees |
 | [holding-caps](holding-caps.md) | No transaction holds more of the fee wallet than it could pay | 964 of 1,000 HTLCs expired beside 3 BTC |
@@ -101,6 +102,7 @@ machine that it names. [docs/](../README.md#documentation) describes the product
 | [moves](moves.md) | Three peers vote a successor in, one move at a time, and a draining replica serves until then | The model broke four simpler designs |
 | [pool](pool.md) | The map follows what each cell has accepted, and can only add replicas | A wrong map stops and deletes nothing |
 | [pool-progress](pool-progress.md) | The unknown satisfies nothing, and work that does not begin gives way | One bad standby had stopped a cell's repairs for good |
+| [pool-wire-change](pool-wire-change.md) | The placer decides a change of wire version once | Three places decided it, and split a cell |
 | [playing-pools](playing-pools.md) | The player makes faults under the real agents | Nothing that was killed may start before its time |
 | [pool-at-scale](pool-at-scale.md) | A pool of 15 hosts was tried on separate machines | It saved about 53,000 a second, and only in overload |
 | [pool-on-machines](pool-on-machines.md) | The pool's capacity is measured on five hosts | They do not hold their share: signatures, packets and flushes fill their cores |

@@ -1,90 +1,61 @@
 # Open work
 
-One page lists [every open bug](../docs/known-issues.md), worst first, and each bug's file says what was tried. This has what that list cannot show.
+One page lists [every open bug](../docs/known-issues.md), worst first, and each bug's file says what was tried. This has what that list cannot show. [The runs before 0.7.0](runs-before-0.7.0.md) have their own page.
 
 ## Next, worst first
 
-1. **A loss:** [a blind claim can miss its last block beside ordered closes](bugs/blind-claim-misses-its-last-block.md). It needs all five nodes to lack `getblockstats`. Four rules in a row each ended most of such losses, and each next search found a rarer one, so expect more. A tester also saw 11 of 17 blind cheats unpunished after 25 blocks, and did not play them to their deadline or on the old code. Blindness with several nodes is untested. [The last rule](bugs/unguided-closes-leave-too-little.md) has had no tester, and by reading makes blind closes late above the insured rate.
-2. **Worse than 0.6.0.** The replicas take 11 to 13% more CPU at 3,000 updates a second. The recommended wallet admits 17 large forwards on separate channels at once. The real disk of a single image stops a sound cluster until `attest --not-rolled-back`, and [can then bring back a denied step](bugs/unvetoed-step-comes-back.md). In a busy cell a failure costs a call up to 20 ms more. One writer now has one reader, and its 30,000 a second on separate machines has not been repeated.
-3. **Nearly every target of speed and scale is missed** ([one machine](time-table.md#release-070), [the pool](pool-on-machines.md)). Five hosts do not hold their share, so 15 were not run. Not begun: pacing a returning replica's load and look-ups, and the duty's travel. `overload-starves-one-node` and `full-pool-makes-updates-wait` are still seen.
-4. **Slow commands,** with causes from reading. The first `backup save` takes 30 s for 40,000 channels, since it shares the pauses of the node's own refresh. `close` lists every channel first, which takes 6 s at a million. `ledger` takes 2.5 to 3.3 s for 40,000 closes with anchors, and asks for one block's spent outputs at a time.
-5. **Work that is lost,** because it was only on side branches: an LDK hop of two commits in place of three, which took 0.62 to 0.66 of the time, two designs for the gateway that gained nothing, and a first rule for blind claims. A single rule that counts every blind coin at the insured rate lost 7 of 180 sieges, and was not committed.
-6. **Core Lightning** 26.06 [can lose a stranded node's request to close](bugs/cln-26-06-loses-the-request-to-close.md). [The trial's week](cln-trial.md) was repeated by someone who had read the code. The standby's fencing and the close script have no model.
-7. **One planner** was not attempted, and `crates/claims/src` has grown. `forks.rs` stays, for images that a false word or an earlier release lets in, and has lost its model. So do dated lives.
-8. **The tree.** Old formats are still read on the live paths. The Python client's tests keep their own cluster, so that they run from its package alone. The manual's commands for `apt` and `systemctl` were not run as written, nor the full searches of the model.
-9. **Importing a node's existing channels** is not begun.
+1. **A revoked commitment:** [an old Core Lightning host that starts in an outage](bugs/cln-old-host-starts-in-an-outage.md), on an unguarded channel. Not tried: asking the replicas that do answer for their epoch.
+2. **Money, with no fee data:** [a timeout that passes for pinned](bugs/blind-timeout-is-never-mined.md), in 1 of 907 sieges, and [a wallet of few coins](bugs/blind-bids-burn-a-wallet-of-few-coins.md). Each rule so far ended most such losses, and each next search found a rarer one. **With fee data:** [a forward from an unguarded channel](bugs/unasked-htlcs-starve-an-unguarded-forward.md), which [the kept insurance](kept-insurance.md) caused.
+3. **Doubts about losses, from reading.** An HTLC that was admitted at 300 sat/vB with coins near 64,000 sat may keep 23% too little while many channels close. After an accepted loss, a replica that has missed the proof might sign a state that its peers froze for the watcher.
+4. **Speed and overload are untouched.** [Nearly every target is missed](time-table.md#release-070), [a pool's too](pool-on-machines.md), and the replicas take 11 to 13% more CPU than 0.6.0's. The replay `mass_cheat` is late beside busy programs ([CI](ci.md)). Nothing since 0.7.0 has been timed. The first `backup save`, `close` and `ledger` take seconds with many channels.
+5. **Fees.** The wallet now admits 128 large forwards beside 10,000 channels, where it admitted 316. Not done: advice and a scene for 750 forwards a second, the latency of `may_forward`, one set of pricing functions, one planner, and the payers' return to the default rate. About 1,700 sieges ran on today's rules, of 20,000.
+6. **Blackouts.** The window is no smaller. Not done: seed 91115084, LDK's images that repeat a forward, a check of the history in blackouts, and 100 blackouts.
+7. **Outcomes.** The simulator draws no shared hashes, and nobody else has judged its narrowed rule. Seven recorded loads ran, of ten.
+8. **Nodes and pools.** Not done: kills at each write of LDK's openings, batches and closes, a test that compiles the manual's LDK code, and 50 upgrades of a pool under faults. One ran, with none.
+9. **The tree.** Old formats are still read on the live paths. `forks.rs` and dated lives have no model, nor have the pool's change of wire version, revocation and the standby's fencing.
 
 ## Gaps known from reading, with no test
 
-- If a replica is moved or emptied during a change of bucket, nobody voids its old mark, and the operator must delete it. A mark that is first read after `attest` exposes an image only if the replica has not restarted in between.
+- If a replica is moved or emptied during a change of bucket, nobody voids its old mark, and the operator must delete it. A late mark contests nothing if the images' clocks were behind, or the image also had bad blocks.
 - Machines that outlive their network by over 10 s lapse, so that blackout needs `attest`. A loop device counts as a second disk. Off mainnet, a folder of marks inside the store passes `--check`.
 - Neither connector states its new offers, since both ask before they forward. Core Lightning's receipt is not saved under a small quota, and it never holds a forward between two unguarded channels.
 - LDK can repeat `PaymentClaimed` at a start, as stock LDK does. Its `recover` may wait on full disks beside an undecided step. Each blackout uses up to 512 of a node's ids. Its cap on the rate is 25 sat/vB until the guard first looks at the channels.
 - A yes to `may_forward` or `may_settle` books its cost until the next measure, so the recommended wallet admits about 100 small ones a second, and 16 large ones.
-- A payment of the node's own that is open a whole delta after its expiry gets a false last chance, and can take a smaller HTLC's coin. Three scenes of mixed expiries [lose more](insured-rate.md) in wallets that admission now declines.
+- A forward's preimage can collect a failed attempt with its hash, with no alarm. A replica of 0.7.0 is still believed about preimages during the upgrade. Three scenes of mixed expiries [lose more](insured-rate.md) in wallets that admission declines.
 - Full disks cannot store the roster, so a superseded replica starts again as a lost one. `status --wait` only warns of a pending move. A doubted store forgets an added node at a restart, until that node connects.
 - A node that does not use the writer can make any number of records.
 - A full ZFS disk blocks an upgrade. Copies can fill a smaller disk whatever the quota, and a long backlog of puts can use the freezes' reserve. A node with over 4,096 adopted channels cannot close them all on disks that are down to their reserve.
 - If a value is unreadable on all five replicas, no live one moves until it is put again. Nor can one be drained while its peers cannot give some history.
 - Pools: a machine that has never served cannot check its first bundle if it is addressed by name. One with a new address stays the old host. A successor that never gets within 2 s of the load copies for ever.
-- A replica that has missed a revocation and reaches no peer still takes `attest`, `replace` and `admit` from the thief. A gateway that stalls through its pause of 3 s can pass a thief's call on.
+- A replica that has missed a revocation and reaches no peer still takes `admit` from the thief.
 - A store that loses its power, and begins to rejoin while its witness is away, can end as unwitnessed where 0.6.0's was whole. It keeps its answers, but needs `attest` in a blackout.
+- Wrong keys in an unchanged file pass a pool's check. A proxy that answers 5xx for the marks' bucket stops the backup's uploads. A damaged line can bring back a peer's old name.
+- A fenced writer ends a close that may have acted as `Fenced`. A Core Lightning standby checks some settings only after its takeover.
 
 ## Not checked
 
-- **No second reader or tester:** wire 5, the pool's upgrade, `recover`'s silence, root's files, the equal retry and its rule in the simulator's judge, and most fixes of the testers' finds. Nor two changed set-ups: the wallet of `test_forwards_of_a_calm…`, and the narrowed warning in the test of a change of bucket.
-- **Read by someone else, but with no tester:** the testers' own mends of a superseded replica's new life and of a late put's call for `attest`, and of a store that stopped copying. Vouchers in a cell that is short of cores have no test. `own_cores` has met neither separate hosts nor a real cgroup partition, and the spacing's last thresholds were not timed alone.
-- **Weaker, by second readers:** LDK's `waiting_closes::…last_step` and `borrowed_funding`, and the judge in `optimum.rs` by 1.5%. The simulator's restores no longer ask that a held close is kept. [Older ones](checks-of-0.6.0.md#checks-that-had-become-weaker) remain.
-- **No tester either:** the mends that testers made themselves, the split ahead of admission, the deferred commitment's mend, and the restaged `lost_forwards` scene. The crowd's rules had only three runs of one scene by someone else. Contests were modelled after the code, and revocation, the deferred commitment and the doubt from a close have no model.
-- **Looser:** four cases in the simulator's judges ([three](bugs/judge-miscounts-bad-disks.md), and the restores' operator may dismiss a contest), `two_blocks_are_enough…`, and four tests whose wallets grew by a tenth.
-- [Three mutants](mutants.md#left) of the fees survive. Nobody else has read the 22 tests that the others brought.
-- [The check of the promises](checks-of-0.7.0.md) ran at 1fb12df7 on a crowded machine, and [the earlier finds](finds-on-0.7.0.md) at 76cfb72d, without 147 controls and five inputs. The claims have had four fixes since, which met only the tests and sieges, and in part the simulator.
-- The simulator takes a disk for bad as soon as a whole copy of it starts, which is looser than waiting until the witness has moved. A test of a stranded node's failed channel has only the old folder.
-- No test pauses a node with a forward's signatures in hand, or has `recover` win an HTLC whose preimage comes after images have tripped.
-- Many ported LDK scenes were not repeated ten times. Three scenes of images have no twin with a landed mark.
-- Marks have met only SeaweedFS. A pool's units have not run under systemd, and no real LDK store of 0.6.0 was upgraded.
+- **No tester:** the mends of what the testers of the fixes found, which are in the marks, the backup, the certificates, the insurance and both connectors. Nor the start that waits for an index, or the refusal of an order after a proof.
+- **Not seen to fail:** about 20 new tests, most of the pool and the certificates. About half of the new mutants were only checked to apply. The rules of the insurance were not modelled.
+- **Not run:** a pool's new unit under systemd, Core Lightning's upgrade from 0.6.0 and its scenes with LDK, and the replays beside 32 busy loops. Marks have met only SeaweedFS.
+- **Weaker, by second readers:** `silent_peers` has forwards where it had own payments. `an_announcement_does_not_overtake_channel_ready` takes the funding from a queue. The test of a pool's shutdown has one host and no images, though the whole scene passes with the unit's stop acted out. The history's test with a bad last byte never reaches the index.
+- **Changed, with no second reader:** the migration's test waits for the preimage after each start, where it looked once at the end. A removed node's test expects `Fenced` again, as in 0.7.0, since a refusal denied a saved step.
+- **A promise is narrower:** only a stop that exits with 0 leaves no window.
+- **Reproductions that still fail, by design:** a refused attempt's refund (an alarm comes instead), a crossed step (a limit with a bound), a removed node's refusal, and three whose set-ups the fixes outdate: a pool's shutdown, its hung bucket, and the manual's check on a new host. The recorder's checker still gives `may_settle` 3 blocks.
 
 ## Failed runs
 
 | run | cause |
 | --- | --- |
-| CI at 652dbe0e, at a load of 100 to 250: the replays `mass_close`, `mass_cheat_two_down` and `node_loops` | Late claims and a stall, not traced. The same build passed them at a load of 40. Signatures then gave way to any busy program, and now do so only beside 128 writers |
-| The same run: the fuzzers' build, a test of the pool's agent, and `test_forwards_of_a_calm…` | A missing module; a test that moved its bundle's path; a wallet with 0.5% of room. All are mended |
-| 20,000 storms at ceb2dbf7, 9 seeds | One deadlock, and [eight that are since traced](bugs/storms-fail-in-rare-seeds.md) |
-| Storms 155 and 2878 and answers 1913, on earlier commits | A false alarm of fee coins, "a paid HTLC never fails", and a judge that outran the replicas. None was traced, and the seeds now draw differently |
-| Stale offers, 12 of 2,000 | [A bug of 0.6.0](bugs/recall-outlasts-its-height.md), which is fixed |
-| Insured sieges, 12 of 14,833 | All are mended |
-| The surge of 1,000 nodes: freezes over 2 s in 7 of the 12 runs of four earlier builds, and 2 of 5 at f43736e8 | [The journal](closes-before-updates.md) has each |
-| Core Lightning's `a_cluster_on_old_stores…[peer]`, 1 of 5 | [Fixed](bugs/cln-error-misses-the-peer.md) |
-| Tests of the bucket, 8 of 340, and that of a change of bucket, 2 of 4 | The rig used up the server's volumes, and the test forbade a warning that is right |
-| LDK's cooperative close in an outage, 1 of 6 and then 1 of 12, and `none_is_reported_while_the_cluster_is_away`, once | A commit that had met an outage did not count as stuck, which is fixed. The others raced in their set-ups |
-| Three cases of the reproduction of one disk that passes for two | Its mainnet layout lacks `marks`, which `init` now demands. A copy with `marks = "operator"` passes. `test_witness_guard.py` replaces it |
-| An upgrade from 0.6.0 under load, with a reboot of all five | The script waited for the wrong status before `attest`. It then passed, as did the upgrades by restart, by kill and of a pool |
-| The testers of the marks, the insured rate and the answers | Two revoked broadcasts or missed rollbacks, four losses and a stale offer. Each is fixed or has its file |
-| CI at a3bc9b34, at a load of 75 to 165, in six places | A rare path that no storm drew; [a replica's own lock](bugs/restart-meets-its-own-lock.md); a test of the old handshake; a metric that exists only in trouble; LDK's assertion on a deferred commitment; a scene that waited for ever for a fee bump. All are mended |
-| CI at 3d0af30d, in three tests | The memory of a pruned channel; a wallet that is now split; a scene that took one replica's doubt for all five's. All are mended. That scene's first mend failed 1 of 10, since it wanted equal counts from all five, and the second passed 50 of 50 |
-| 40,000 storms, 12,500 answers, 4,000 sieges and 8,000 later storms | Two silent waits for `attest`, a lost preimage, a budget spent twice, and four false contests. All are fixed. Seed 1842 met a rule that was taken out again |
-| Insured sieges, 2 of 1,254 and then 1 of 100 | Too few coins, and admission before the first split. Both are fixed |
-| `ldk_failover`, once | [Seen](bugs/woken-router-stops-without-a-word.md) |
-| `hosts` and `share` on a starved host; `reconnect` before P-256; 600 nodes on two cores | Overload, with stalls over 5 s in the last two. [The journal](crowd-queue.md) has them |
-| The reproduction of a backup that alerts nobody | It looks for `deploy` beside the old place of `faults`. A copy with the new path passes, and `test_monitoring.py` replaces it |
-| The testers of contests, admission and certificates | A merge of values, a false doubt, a false stop, two security holes and a revocation that did nothing. All are fixed |
-| Storm 2353, and 26 of 60 blind sieges | The storm's judge left no time for a bid, but its trace showed [a split](bugs/unconfirmed-split-starves-a-claim.md) and [climbs](bugs/blind-climbs-lose-insured-htlcs.md) that lost HTLCs. Both are fixed |
-| Storm 61001325, 1 of 8,000 | [A late put](bugs/late-put-calls-for-attest.md), which is fixed |
-| A zone that reboots before a successor has rejoined, 1 of 21 | [Mended](bugs/zone-reboot-after-a-repair-once-asked-for-replace.md) on the virtual clock. That it was this run's cause is inferred |
-| 10,000 closes on five hosts, the first of two plays | [The simulated chain was starved](pool-on-machines.md#closes-and-power-cuts), and mined five blocks in 0.7 s |
-| New tests of Core Lightning: a standby's refusal 2 of 5, fresh addresses 1 of 10, and a sweep within 90 blocks once | The signer closed its socket before it printed. The others mined before the broadcast, by reading. All are mended |
-| Two rounds on real disks, and the testers of the flush and of Core Lightning | A late copy that was refused, a store that stopped copying, two revoked commitments and a standby that ended its node. No release had them, and all are fixed |
-| 600 nodes on two cores, and 200 at twice the top rate | Gaps of 12 and 27 s, and of 2.6 s. [Seen](bugs/overload-starves-one-node.md) |
-| Two new tests of asking three replicas | They failed their first, guessed limits, and were loosened |
-| CI at 86f30281, in `ldk_routing` | The scene ordered a cooperative close straight after a payment, and LDK refuses one while a monitor update is in flight. That cause is from reading. The scene now waits until LDK takes the order |
-| `ldk_routing`, 4 of 7 copies that ran at once, at a load of 250 | All had passed the mended close. The scenes of an adopted close then failed with "B has not read the payment", and once in waiting for its commitment to be saved. The rig waited 300 ms for a first payment to settle. Without that pause the first error came in 6 of 6 runs, and in none once the rig waits for the HTLC to go |
-| 20,000 storms, 3 seeds, and 20,000 answers, 1, at 76cfb72d. None of 20,000 restores | The judge [mounted the wrong copy](bugs/judge-miscounts-bad-disks.md), and [wanted an ended preimage](bugs/judge-wants-an-ended-preimage.md) |
-| Insured sieges, 1 of 20,000 | [Small coins](bugs/small-coins-cap-a-padded-close.md). A tester then found [a gap in that fix](bugs/close-with-small-coins-misses-a-small-rise.md). None of 10,800 fresh ones lost after the first fix, and none of 3,800 after the second |
-| Blind sieges with ordered closes: 18 of 63, 9 of 180, and then 3 of 2,877 and 1 of 2,362 of all blind kinds | The first two are fixed, and so are [two of the three](bugs/unguided-closes-leave-too-little.md). The other two seeds are item 1 |
-| Sieges with small coins, 1 of 600 | With its 20 inputs the close would have cost more than the HTLC. The judge counts one |
-| The check of the promises, six runs | Starved replicas, the player's retries, and a checker that was outdated or too strict. [Each is listed](checks-of-0.7.0.md) |
-| The earlier finds and fault inputs, 24 and 19 more that passed only in a copy | Outdated set-ups, and two promises that the changelog now calls weaker. [Each is listed](finds-on-0.7.0.md). `twin_replica` failed five times on five busy cores, and passed in both its forms on ten idle ones |
-| The fuzzer of the log, three times | Faults of the target, which is mended |
-| The claims' tests in the `sim` profile | One overflows a stack of 2 MiB, and passes with a larger one and in the default profile |
-| A minute at 18,000 a second, and the first run of `update_cost.py` | A p99 of 55 ms. The script ran beside builds, and passed on the idle machine |
+| CI at 1b831ea8 | [Traced](ci.md) |
+| CI at 67e002cb, at a load of 100 to 250: a late proof | [A bug of 0.7.0](bugs/replica-that-missed-a-proof-takes-an-order.md), which is fixed |
+| The same run, four more tests on real processes, and `export_values` once | Each got `NoMajority`. The disk was shared with builds, but no stall was shown |
+| Core Lightning's migration with crashes, three times | Its imitation of 0.6.0 had a later table, and it killed the signer before a save. Both are mended |
+| A new test of `attest` from a revoked certificate, once | A bug, which is fixed |
+| The late copy's scene, once on crowded cores | Not traced |
+| Recorded loads 9112, 9123, 88102, 7107 and 7108 | Not traced. The load seems starved in 9112, and the checker too strict in 9123 |
+| Blind sieges 7000054, 7001044, 8001130 and 9120082 | The first three were lost by new rules, and are tests now. The last is item 2 |
+| Mass closes beside forwards: 574 late, then 34 and 42 | Premiums spent the insurance, and then it was valued at a risen rate. Both are fixed |
+| Penalties in waves, once | The machine was too slow for the scene's set-up |
+| The ledger's test, and one of a command's pipes | Faults of new changes, mended before they landed |
+| Six new or restaged scenes of LDK, the marks and salvage, at their first runs | Their set-ups |
+| The mutant `contested-image-stays-whole` | It survived a vacuous assertion, which is now strict |
