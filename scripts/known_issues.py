@@ -29,7 +29,7 @@ INTRODUCTION = """# Known issues
 Open bugs, worst first. Each link gives the cause and what was tried.
 Unless its heading says otherwise, each has a test that is [expected to fail](testing.md#open-bugs).
 """
-SEEN = "Seen in large or starved runs, with no test yet"
+SEEN = "Seen, with no test yet"
 LIMITS = "Limits that can lose money or break a promise"
 MARK = re.compile(r'expect_(?:failure|race|wrong)!?\(\s*"([a-z0-9-]+)"')
 

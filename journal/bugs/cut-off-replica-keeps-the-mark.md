@@ -1,0 +1,12 @@
+# A replaced replica that is cut off can keep its successor from marking
+
+- State: seen
+- Harm: minor
+- Found by: a tester of the operator's tools
+- Test: none yet
+
+**How it shows.** Cut a pool's host off from the pool, but not from the marks' bucket, and let the pool repair its cell. The old process goes on marking. In some repairs the successor lands no mark (none in 29 s), and `status` says that marks have lapsed, so a blackout would wait for `attest`. Nothing names the old host. It depends on the phases of the two periods, so repeat the repair.
+
+**Cause.** After a conflict a replica reads the object at once, but puts only when its period is due (`go_on` in `crates/consensus/src/trust/marks.rs`). By then the rival has replaced that version, so the same one loses every time.
+
+**Next.** Put straight after the read, and [never replace a later generation's mark](replaced-replica-overwrites-a-mark.md).

@@ -1,0 +1,12 @@
+# Rebuilds can lose a channel's short id
+
+- State: seen
+- Harm: minor
+- Found by: a tester
+- Test: none yet
+
+**How it shows.** Two replicas are down while a Core Lightning channel confirms. Stop the node, and start those two. Then give the other three new disks in turn, each beside four ready replicas. After one to three rebuilds, `channel show` no longer takes the channel's short id.
+
+**Cause.** By reading: a label is no part of a summary (`crates/quorum/src/summary.rs`). So the two never learn that they lack it, and a rebuild that copies their record looks no further.
+
+**Next.** Hash the label into the summary.

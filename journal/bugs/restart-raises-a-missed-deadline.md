@@ -1,0 +1,12 @@
+# A restart can raise a false alarm of a missed deadline
+
+- State: seen
+- Harm: minor
+- Found by: a tester
+- Test: none yet
+
+**How it shows.** At 100 sat/vB, punish a cheat that leaves one revoked output of 5,000 sat, which is not worth its fee and raises no alarm. Restart the replicas in turn, beside Bitcoin nodes that take 40 ms for an estimate. About every second restart sends the node "1 claims have missed their deadline". With instant estimates, one in ten does.
+
+**Cause.** By reading: the alarm leaves out negligible claims, but a claim counts as negligible only once a plan has given it a bid (`crates/claims/src/broadcaster`). After a start, a report can come before the first plan.
+
+**Next.** Raise no alarm for a claim until a plan has priced it.
