@@ -1,9 +1,9 @@
 # `fee-wallet withdraw` misses a pool host's Bitcoin password
 
-- State: seen
+- State: open
 - Harm: minor
 - Found by: a tester of the operator's tools
-- Test: none yet
+- Test: `test_a_host_withdraws_with_the_bitcoin_password_of_its_own_bundle` in `testing/faults/tests/test_pool_commands.py`
 
 **How it shows.** Lay a pool out as the sample does, with `password_file = "chain-password"` and that file in each host's bundle. On a host, run `fee-wallet withdraw --cell cell0 --replica cells/cell0/replica0`. It fails, because there is no `chain-password` in the replica's bundle. Copying the file there should get round it.
 

@@ -1,9 +1,9 @@
 # A pool can move a cell to hosts that its node cannot reach
 
-- State: seen
+- State: open
 - Harm: stops
 - Found by: a tester of the operator's tools
-- Test: none yet
+- Test: `no_replica_is_drained_that_the_node_needs_for_its_majority` in `crates/consensus/tests/protocol/moves.rs`. It covers the replicas' votes, and not what `pool status` says
 
 **How it shows.** Take a pool of ten hosts and one cell, and drop the packets between the node and the five standbys, as a firewall that lists only the first hosts would. Drain three of the cell's hosts in turn, each followed by `pool status --wait`. The node then has no majority, while that command succeeds and says that all five are ready. By reading, spreading after `host add` can do the same unasked.
 

@@ -9,4 +9,4 @@
 
 **Cause.** Only HTLCs could pay for the inputs of further coins.
 
-**Fix.** Half of our balance can too. A coin that brings under a quarter of its input's cost still counts for nothing, so at 120 sat/vB that wallet is empty and the alarm says so.
+**Fix.** Half of our balance can too. A coin that brings under a quarter of its input's cost still counts for nothing, so [at 120 sat/vB that wallet is empty](smallest-coins-leave-a-close-unpaid.md) and the alarm says so.

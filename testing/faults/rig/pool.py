@@ -55,10 +55,15 @@ class Pool:
         self.create(hosts, cells, controls, keep_old_stores)
         self.boot(len(hosts), controls)
 
-    def create(self, hosts: list[str], cells: int, controls: int = 1, keep_old_stores: int = 86_400) -> None:
+    def create(
+        self, hosts: list[str], cells: int, controls: int = 1, keep_old_stores: int = 86_400, slot: str = ""
+    ) -> None:
+        """`slot` has further lines for each slot's table."""
         text = f"version = 1\nrepair_after_s = {REPAIR_AFTER}\nkeep_old_stores_s = {keep_old_stores}\n"
         text += f'[settings]\nnetwork = "regtest"\nsweep_address = "{SWEEP_ADDRESS}"\n'
-        text += "".join(f'[[slot]]\nzone = "{z}"\nchain.url = "http://{self.chain.address}"\n' for z in ZONES)
+        text += "".join(
+            f'[[slot]]\nzone = "{z}"\nchain.url = "http://{self.chain.address}"\n{slot}' for z in ZONES
+        )
         for control in range(controls):
             text += f'[[control]]\naddress = "127.0.0.1"\ndata = "{self.folder}/etcd{control}"\n'
             text += "".join(f"{key} = {self.free_port()}\n" for key in ("port", "peer_port"))

@@ -11,12 +11,12 @@ from contextlib import ExitStack
 
 import pytest
 
-from faults.rig.cln.network import BareCluster, Network, needs_lightningd
+from faults.rig.cln.network import CLOSE_TO, BareCluster, Network, needs_lightningd
 from faults.rig.cln.node import Node
 from faults.rig.cln.postgres import Postgres, needs_postgres
 from faults.rig.cln.traffic import Traffic
 from faults.rig.cluster import NODE
-from faults.rig.verdict import require
+from faults.rig.verdict import expect_failure, require
 from faults.rig.waiting import until
 
 pytestmark = [needs_lightningd, needs_postgres]
@@ -125,3 +125,17 @@ def test_a_host_that_was_frozen_and_is_restarted_does_not_harm_its_successor(cle
     due = len(traffic.done) + 20
     until(lambda: len(traffic.done) > due, "payments")
     traffic.end_and_check_books()
+
+
+def test_a_standby_refuses_a_bad_descriptor_before_it_stands_by(cleanup: ExitStack) -> None:
+    hosts = Hosts(cleanup)
+    standby = hosts.standby
+    standby.kill()
+    standby.lines.append(CLOSE_TO.replace("/0/*", "/0/*h"))
+    standby.launch()
+    until(lambda: not standby.is_running() or "standing by" in standby.said(), "the standby's start")
+    hosts.cln.router.kill()
+    until(lambda: not standby.is_running(), "the standby's end")
+    assert "cannot use quorumwatch-close-to" in standby.said()
+    has_stood_by = "standing by" in standby.said()
+    expect_failure("cln-standby-hides-a-bad-descriptor", has_stood_by, right=False, today=True)

@@ -9,8 +9,8 @@ import urllib.request
 from contextlib import ExitStack
 
 from faults.rig.cluster import ALL, PROGRAM, Cluster
-from faults.rig.pool import WAIT, Node, Pool, end_group, run, succeed
-from faults.rig.verdict import require
+from faults.rig.pool import WAIT, Cell, Node, Pool, end_group, run, succeed
+from faults.rig.verdict import expect_wrong, require
 from faults.rig.waiting import PATIENCE, until
 
 
@@ -141,3 +141,41 @@ def test_a_stolen_bundle_of_the_pools_operator_is_shut_out_of_the_cell_and_of_et
     require(run("pool", "pause", "--dir", stolen).returncode != 0, "etcd admits it")
     require("stored on 5" in pool.must("certificates", "list", "--cell", "cell0"), "it is not listed")
     pool.judge()
+
+
+def test_a_revocation_finds_a_cell_whose_replicas_have_all_moved(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup)
+    pool.init([pool.host_table(host) for host in range(10)], cells=1)
+    pool.must("pool", "bootstrap", "--wait", WAIT)
+    pool.settle()
+    pool.offline("certificates", "add", "alice", "--cell", "cell0")
+    first = {host for (host,) in pool.slots("host")}
+    for host in sorted(first):
+        pool.must("pool", "drain", host)
+        until(lambda: (host,) not in pool.slots("host"), "the move")  # noqa: B023
+        pool.settle()
+        pool.offline("pool", "renew")
+    # An old replica that has not yet ended could name its successor.
+    for host in first:
+        pool.power_off(int(host.removeprefix("host")))
+
+    done = run("certificates", "revoke", "alice", "--cell", "cell0", "--dir", pool.home)
+    with expect_wrong("revoke-finds-no-moved-replica", today="only 0 of the replicas"):
+        require(done.returncode == 0, done.stderr)
+
+
+def test_a_host_withdraws_with_the_bitcoin_password_of_its_own_bundle(cleanup: ExitStack) -> None:
+    pool = Pool(cleanup)
+    password = 'chain.password_file = "chain-password"\n'
+    pool.create([pool.host_table(host) for host in ALL], cells=1, slot=password)
+    for host in ALL:
+        (pool.host(host) / "chain-password").touch(0o600)
+    pool.boot(len(ALL))
+    pool.must("pool", "bootstrap", "--wait", WAIT)
+    Cell(pool, "cell0")
+    pool.settle()
+
+    replica = pool.host(0) / "cells" / "cell0" / "replica0"
+    done = pool.command("fee-wallet", "withdraw", "--cell", "cell0", "--replica", replica, "--yes")
+    with expect_wrong("pool-host-cannot-withdraw", today="replica0/chain-password: No such file"):
+        require(done.returncode == 0 and "Sent" in done.stdout, done.stdout + done.stderr)

@@ -9,7 +9,7 @@ use quorum::{Condition, Event, Spender, replicas};
 use quorumwatch_claims::Reserve;
 use simchain::Chain;
 
-use crate::cheats::in_turn;
+use crate::cheats::{in_turn, revoked};
 use crate::world::{Disk, World};
 
 const UNKNOWN: &str = "matches no known state";
@@ -331,4 +331,30 @@ fn a_close_that_is_out_with_its_coin_raises_no_alarm_on_the_replicas_that_did_no
         world.mine(1);
         assert!(world.is_closed(first) && world.is_closed(second));
     }
+}
+
+#[test]
+fn a_restart_raises_no_alarm_for_a_small_claim_that_waits_for_lower_fees() {
+    let mut world = World::new();
+    let id = revoked(&mut world, 2);
+    let cheat = world.publish(id, 1);
+    world.chain.mine();
+    let second_stage = cheat.second_stage(world.height(), false);
+    assert!(!second_stage.is_empty());
+    world.give_to_miner(second_stage);
+    world.chain.mine();
+    world.wait(1_000);
+    world.set_fees(500, 1);
+    world.mine(8);
+    assert!(!world.is_punished(&cheat.tx));
+    assert_no_alarm(&world);
+
+    for replica in replicas() {
+        world.machine(replica).node.delay = Duration::from_millis(40);
+        world.start(replica, Condition::Witnessed);
+        world.wait(10_000);
+    }
+    let is_late = |event: &Event| format!("{event:?}").contains("missed their deadline");
+    let alarms = world.events.iter().filter(|event| is_late(event)).count();
+    open_bug::expect_failure!("restart-raises-a-missed-deadline", alarms, right: 0, today: 1..=5);
 }

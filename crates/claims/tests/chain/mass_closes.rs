@@ -69,3 +69,11 @@ fn an_ordered_close_pays_for_the_inputs_of_small_coins_out_of_our_balance() {
         assert_eq!(close_at(&mut world, &[id], sat_vb, 6), 0, "{sat_vb}");
     }
 }
+
+#[test]
+fn an_ordered_close_takes_coins_that_barely_pay_for_their_inputs() {
+    let mut world = world_at(2, &[10_000; 200]);
+    let id = world.open();
+    let late = close_at(&mut world, &[id], 120, 6);
+    open_bug::expect_failure!("smallest-coins-leave-a-close-unpaid", late, right: 0, today: 1);
+}

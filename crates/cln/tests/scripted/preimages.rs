@@ -2,12 +2,12 @@
 
 use anyhow::{Result, ensure};
 use bitcoin::{OutPoint, Transaction, TxIn, Txid, Witness, hashes::Hash};
-use channel::Preimage;
+use channel::{Direction, Htlc, Preimage, Side};
 use quorumwatch_cln::protocol::{daemon, message};
 use serde_json::json;
 
 use crate::{
-    channels::{EXPIRY, ONCHAIND, Tapped},
+    channels::{EXPIRY, ONCHAIND, Tapped, htlc},
     database::Fate,
     lightningd::Node,
     losses::PREIMAGE,
@@ -208,6 +208,36 @@ pub fn an_invoice_is_failed_back_by_a_cluster_without_the_chain(node: &mut Node)
     crate::losses::restart_without_the_chain(node)?;
     ensure!(node.connect(up)?);
     ensure!(node.hook("invoice_payment", payment)? == json!({ "failure_message": "2002" }));
+    Ok(())
+}
+
+/// The first part has expired, and is refunded. Returns whether the node may then settle a sound one.
+fn is_paid_after_a_failed_part(node: &mut Node, up: u64, is_payer_away: bool) -> Result<bool> {
+    let (preimage, cltv_expiry) = (Preimage(rand::random()), node.database.lock().height);
+    let part = node.commit(up, |row| row.add(Htlc { cltv_expiry, ..htlc(Direction::Received, preimage) }))?;
+    node.connect(up)?;
+    if is_payer_away {
+        node.decide(up, part, Fate::Failed);
+        ensure!(node.connect(up)?, "the refund is held");
+    } else {
+        node.order_refund(up, part).hear()?;
+    }
+    let refund = message(131, &[&node.row(up).id().0, &part.to_be_bytes(), &[0; 2]]);
+    let peer = &mut node.channeld(up).peer;
+    peer.daemon.send(refund);
+    peer.outer.hear()?;
+    node.commit(up, |row| row.remove(part, Side::Counterparty))?;
+
+    node.receive(up, preimage)?;
+    let payment = json!({ "payment": { "preimage": hex::encode(preimage.0) } });
+    Ok(node.hook("invoice_payment", payment)? == json!({ "result": "continue" }))
+}
+
+pub fn a_failed_part_does_not_block_its_invoice(node: &mut Node) -> Result<()> {
+    let [up] = node.start_with()?;
+    ensure!(is_paid_after_a_failed_part(node, up, false)?, "the payment is failed back");
+    let is_paid = is_paid_after_a_failed_part(node, up, true)?;
+    open_bug::expect_failure!("cln-failed-part-blocks-its-invoice", u8::from(is_paid), right: 1, today: 0);
     Ok(())
 }
 

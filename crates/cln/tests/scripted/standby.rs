@@ -19,7 +19,7 @@ const OTHER: Preimage = Preimage([8; 32]);
 /// Longer than a standby waits in silence.
 const LONG: u32 = 7;
 
-fn set_up(node: &Node, options: &[&str]) -> Result<()> {
+pub fn set_up(node: &Node, options: &[&str]) -> Result<()> {
     let (bundle, program) = (node.bundle.display(), node.home.join("lightningd"));
     let (bundle, program) = (format!("--dir={bundle}"), format!("--lightningd={}", program.display()));
     node.command(&[&["setup", &bundle, &program], options].concat()).map(drop)

@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use channel::tx;
+use ldk_rig::local_cluster;
 use quorumwatch_cln::{
     protocol::{daemon, hsm, message},
     signer::stranded::is_behind,
@@ -11,7 +12,7 @@ use quorumwatch_cln::{
 use serde_json::{Value, json};
 
 use crate::{
-    channels::CHANNELD,
+    channels::{CHANNELD, offer},
     journal::announce,
     lightningd::{Backup, Node},
     losses::PREIMAGE,
@@ -77,6 +78,41 @@ pub fn a_node_starts_for_its_wallet_and_leaves_once_its_channels_are_gone(node: 
     }
     (0..2).try_for_each(|_| node.hook("quorumwatch-leave", json!({})).map(drop))?;
     ensure!(fs::read(node.home.join("hsm_secret"))? == crate::lightningd::SECRET);
+    Ok(())
+}
+
+pub fn a_node_that_has_left_forwards_freely_under_a_new_cluster(node: &mut Node) -> Result<()> {
+    prove_the_cluster_behind(node)?;
+    node.command(&WITHOUT_CLUSTER)?;
+    node.start()?;
+    node.database.lock().rows.clear();
+    node.hook("quorumwatch-leave", json!({}))?;
+    node.kill();
+    node.stop_replicas(5)?;
+    let stock = node.add_unguarded()?;
+
+    let is_forwarded = local_cluster::run(
+        |_| {},
+        |cluster, folder| {
+            let Node { cluster, bundle, operator, .. } = Node::new(cluster, folder.join("unused"))?;
+            (node.cluster, node.bundle, node.operator) = (cluster, bundle, operator);
+            crate::standby::set_up(node, &[])?;
+            let [guarded] = node.start_with()?;
+            node.connect(stock)?;
+            node.receive(stock, PREIMAGE)?;
+            let master = &mut node.channeld(guarded).master;
+            master.outer.send(offer(PREIMAGE));
+            let (mut passed, mut refusal) = (None, None);
+            until("the verdict", || {
+                (passed, refusal) = (master.daemon.hear_within(A_WHILE), master.outer.hear_within(A_WHILE));
+                passed.is_some() || refusal.is_some()
+            })?;
+            let refusal = String::from_utf8_lossy(refusal.as_deref().unwrap_or_default());
+            ensure!(passed.is_some() || refusal.contains("may be out of date"), "{refusal}");
+            Ok(passed.is_some())
+        },
+    )?;
+    open_bug::expect_failure!("cln-comes-back-as-recovered", u8::from(is_forwarded), right: 1, today: 0);
     Ok(())
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::{
     bench::{A, Bench, HEAD, prelude::*},
+    bucket::Bucket,
     disks::{lose_rows, set_disk},
     values::{copies_values_between_replicas, damage, held, is_put, put},
 };
@@ -445,6 +446,22 @@ fn two_machines_that_reboot_once_a_successor_is_accepted_need_no_word() {
     }
 }
 
+#[test]
+fn two_machines_that_reboot_once_a_drains_successor_is_accepted_need_no_word() {
+    let mut scene = Scene::new();
+    scene.fitness[0].is_draining = true;
+    scene.claim(0, 1);
+    assert_eq!(scene.pass(10_000)[0], 1);
+    assert!((1..5).all(|peer| scene.replica(peer).roster().placement(0).generation == 1));
+    [2, 3].into_iter().for_each(|index| scene.bench.start(index, Condition::Unproven));
+    scene.bench.restore(0, Default::default());
+    let roster = scene.replica(1).roster().clone();
+    scene.replica(0).take_place(roster.placement(0).clone(), roster);
+    scene.bench.wait(3000);
+    let trusted = scene.bench.trusted().len();
+    open_bug::expect_failure!("drain-and-two-reboots-need-replace", trusted, right: 5, today: 2);
+}
+
 /// The peers' shells still talk to it for a moment, and the vector reaches it before the roster does.
 #[test]
 fn an_incumbent_that_wakes_just_after_the_acceptance_takes_no_life_that_would_need_the_word() {
@@ -476,4 +493,77 @@ fn a_replica_whose_life_is_vacated_for_no_successor_rejoins() {
     assert_eq!(scene.bench.trusted(), [1, 2, 3, 4]);
     scene.bench.wait(500);
     assert_eq!(scene.bench.trusted().len(), 5);
+}
+
+#[test]
+fn no_replica_is_drained_that_the_node_needs_for_its_majority() {
+    let mut scene = Scene::new();
+    let is_walled = |one, other| matches!((one, other), (Address::Client(_), Address::Replica(3 | 4)));
+    scene.bench.pass_only(move |from, to, _| !is_walled(from, to) && !is_walled(to, from));
+    scene.pass(60_000);
+    scene.bench.advance(0, A, 1);
+    scene.fitness[0].is_draining = true;
+    scene.claim(0, 1);
+    let generation = scene.pass(10_000)[0];
+    open_bug::expect_failure!("pool-moves-a-cell-out-of-reach", generation, right: 0, today: 1);
+}
+
+/// Replaces replica 0 beside a bucket. Also returns its old machine, which is stopped and reaches no peer.
+fn replace_one_that_marks() -> (Bench, Bench) {
+    let mut scene = Scene::new();
+    scene.bench.bucket = Some(Bucket::default());
+    replicas().for_each(|index| scene.bench.start(index, Condition::Witnessed));
+    scene.pass(3000);
+    scene.bench.kill(0);
+    let mut old = Bench::empty();
+    replicas().for_each(|index| old.kill(index));
+    old.disks[0] = scene.bench.disks[0].clone();
+
+    scene.claim(0, 1);
+    assert_eq!(scene.pass(4000)[0], 1);
+    scene.bench.restore(0, Default::default());
+    let roster = scene.replica(1).roster().clone();
+    scene.replica(0).take_place(roster.placement(0).clone(), roster);
+    scene.bench.wait(5000);
+    assert_eq!(scene.bench.trusted().len(), 5);
+    old.now = scene.bench.now;
+    (scene.bench, old)
+}
+
+fn marks_in(bench: &Bench) -> Vec<Vec<u8>> {
+    bench.bucket.as_ref().unwrap().objects.values().cloned().collect()
+}
+
+#[test]
+fn a_replaced_replica_that_starts_again_leaves_its_successors_mark() {
+    let (cluster, mut old) = replace_one_that_marks();
+    old.bucket = cluster.bucket.clone();
+    old.start(0, Condition::Witnessed);
+    old.wait(2000);
+    let is_kept = marks_in(&old) == marks_in(&cluster);
+    open_bug::expect_failure!("replaced-replica-overwrites-a-mark", u8::from(is_kept), right: 1, today: 0);
+}
+
+#[test]
+fn a_successor_marks_beside_a_replaced_replica_that_is_cut_off() {
+    let is_shut_out = |phase_ms, has_rival| {
+        let (mut cluster, mut old) = replace_one_that_marks();
+        cluster.wait(phase_ms);
+        old.bucket = cluster.bucket.clone();
+        if has_rival {
+            old.start(0, Condition::Witnessed);
+        }
+        let mut has_marked = false;
+        for turn in 0..1500 {
+            old.bucket = cluster.bucket.take();
+            old.wait(10);
+            cluster.bucket = old.bucket.clone();
+            cluster.wait(10);
+            has_marked |= turn >= 500 && marks_in(&cluster)[0] != marks_in(&old)[0];
+        }
+        !has_marked
+    };
+    assert!(!is_shut_out(100, false));
+    let is_ever_shut_out = [100, 350, 600, 850].into_iter().any(|phase_ms| is_shut_out(phase_ms, true));
+    open_bug::expect_failure!("cut-off-replica-keeps-the-mark", u8::from(is_ever_shut_out), right: 0, today: 1);
 }

@@ -333,3 +333,22 @@ fn a_rejoin_asks_for_no_page_twice_while_another_is_on_its_way() {
     bench.wait(10_000);
     assert_eq!(pages.get(), 0);
 }
+
+#[test]
+fn a_label_that_two_replicas_missed_outlasts_rebuilds_of_the_others() {
+    let mut bench = Bench::new();
+    let label = Label { revision: 1, short_id: "9x9x0".parse().ok(), peer: channel::Point([2; 33]) };
+    bench.wait(1000);
+    [1, 2].into_iter().for_each(|index| bench.kill(index));
+    bench.run(0, Operation::Facts { channel: A, facts: vec![label.into()] }).unwrap();
+    bench.silence_writers();
+    [1, 2].into_iter().for_each(|index| bench.start(index, Condition::Witnessed));
+    bench.wait(5000);
+    for index in [0, 3, 4] {
+        bench.restore(index, Disk::default());
+        bench.wait(5000);
+        assert_eq!(bench.trusted().len(), 5);
+    }
+    let holders = replicas().filter(|index| bench.record(*index, A).label() == Some(label)).count();
+    open_bug::expect_failure!("rebuilds-lose-a-short-id", holders, right: 3..=5, today: 0..=2);
+}
