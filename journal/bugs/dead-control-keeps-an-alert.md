@@ -1,9 +1,9 @@
 # A dead control machine keeps `QuorumwatchReplicaDown` firing
 
-- State: seen
+- State: open
 - Harm: minor
 - Found by: a tester
-- Test: none yet
+- Test: `test_a_dead_control_keeps_no_alert_for_a_replica_that_is_rebuilt` in `testing/faults/tests/test_pool_alerts.py`
 
 **How it shows.** Scrape a pool of six hosts and three controls with `deploy/pool-prometheus.yml`. Destroy a machine that is both a control and a host of the cell, let the pool repair it, and drain the dead host. All five replicas are ready, but Prometheus still scrapes the old address, and the alert fires after five minutes. If only a host dies, it clears.
 
