@@ -12,4 +12,4 @@
 **Fix.** `collect` adds the HTLCs that are there to `Earned`, so the guard closes the channel rather than sign their refund. Adding the hash would let any payer close a channel with it.
 Full disks take no record, so each HTLC gets a flag of one byte beside the log, which goes when the HTLC does. A start cannot go by the cluster's preimage alone, since a second payment with a known hash has that too.
 
-**Left.** `collect` does not wait, so a kill before a majority has the preimage and the flag loses the call, and the node has to repeat it. A disk that is down to its last reserve takes no flag. A refund that LDK had begun before the call is not stopped.
+**Left.** `collect` does not wait, so a kill before a majority has the preimage and the flag loses the call, and the node has to repeat it. A disk that is down to its last reserve takes no flag. A refund that LDK had begun before the call is not stopped [if another attempt has come](ldk-collect-takes-a-refused-attempt.md).

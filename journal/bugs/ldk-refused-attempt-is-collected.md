@@ -12,4 +12,4 @@
 **Fix.** The claim's commit notes each HTLC that gets its preimage and that LDK has not taken. If its channel closes before it is refunded, an `Alarm` names its amount, expiry and hash.
 The tester's script expected the refund. That is not promised: a deadline for only some HTLCs of a hash would weaken the defence of forwards. The tests require the report in its place, once and across a restart, and none for an attempt that is refunded.
 
-**Left.** A forward's preimage can collect a failed attempt in the same way, with no alarm.
+**Left.** This missed [an attempt that comes after the claim](ldk-later-attempt-is-collected-unnamed.md). That fix also looks at a forward's preimage, which no test tries.

@@ -186,6 +186,7 @@ impl Guard {
             // An old manager must close nothing.
             return self.desk.news.take().notices.into_iter().map(|(notice, _)| notice).collect();
         }
+        self.desk.check_failed_attempts(manager);
         self.desk.make_claims(manager, Turn::Declined);
         self.desk.follow_collecting();
         let notices = self.pass_on(self.desk.news.take(), manager);
@@ -284,9 +285,10 @@ impl Guard {
 
     /// Gives the cluster a preimage at once, also on full disks. It then collects each HTLC with that hash on chain,
     /// **even one that LDK reports as failed**: the guard closes the channel rather than refund one that is there now.
+    /// Only an attempt that LDK had failed before the call is still refunded, if another has come in its place.
     /// Call it before [`claim`](Self::claim) and its deadline if the node has already paid for the preimage, as in a swap.
     pub fn collect(&self, preimage: PaymentPreimage) {
-        self.desk.collect(Preimage(preimage.0));
+        self.desk.collect_payment(Preimage(preimage.0));
     }
 
     /// Whether a payment for which LDK gives `PaymentFailed` may have been paid all the same, because the node has
@@ -319,6 +321,12 @@ impl Guard {
     /// first block or reconnect after it has come.
     pub fn awaits_announcement_signature(&self) -> bool {
         self.desk.announcing.is_fetching()
+    }
+
+    /// For tests. Whether the guard has heard that the cluster can close what `tx` funds.
+    #[doc(hidden)]
+    pub fn can_close(&self, tx: &bitcoin::Transaction) -> bool {
+        self.desk.are_closable(tx).into_iter().min() == Some(true)
     }
 
     /// Why the node would decline every forward now, if it would. One channel's may also find no room in the fee wallet.

@@ -32,6 +32,19 @@ impl Earned {
         self.htlcs.entry(id).or_default().push(htlc);
     }
 
+    pub fn has(&self, id: ChannelId, htlc: &Htlc) -> bool {
+        self.htlcs.get(&id).is_some_and(|htlcs| htlcs.contains(htlc))
+    }
+
+    /// Undoes one `add`.
+    pub fn remove(&mut self, id: ChannelId, htlc: &Htlc) {
+        let Some(htlcs) = self.htlcs.get_mut(&id) else { return };
+        htlcs.iter().position(|other| other == htlc).map(|place| htlcs.remove(place));
+        if htlcs.is_empty() {
+            self.forget(id);
+        }
+    }
+
     pub fn forbid_forwards(&mut self, hashes: HashSet<PaymentHash>) {
         self.forwarded = hashes;
     }

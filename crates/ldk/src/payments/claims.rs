@@ -246,7 +246,13 @@ impl Desk {
 
     fn make_claim(self: &Arc<Self>, manager: &impl AChannelManager, claim: &Claim) {
         let (manager, preimage) = (manager.get_cm(), PaymentPreimage(claim.preimage.0));
-        let parts = self.parts_without_preimage(claim.preimage.hash());
+        let mut parts = self.parts_without_preimage(claim.preimage.hash());
+        // `collect` has sent the preimage ahead for these.
+        for part in self.collecting.asked_with(claim.preimage.hash()) {
+            if !parts.contains(&part) {
+                parts.push(part);
+            }
+        }
         *self.claims.making.lock() = Some(Making { preimage: claim.preimage, taken: Vec::new() });
         match claim.knows_custom_tlvs {
             true => manager.claim_funds_with_known_custom_tlvs(preimage),

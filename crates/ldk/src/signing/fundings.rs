@@ -42,9 +42,12 @@ impl Desk {
         answers.collect()
     }
 
+    pub fn are_closable(&self, tx: &Transaction) -> Vec<bool> {
+        self.ask_funded(tx, |ledger| ledger.is_closable && !ledger.is_undecided)
+    }
+
     pub fn may_broadcast(&self, tx: &Transaction) -> bool {
-        let (txid, channels) =
-            (tx.compute_txid(), self.ask_funded(tx, |ledger| ledger.is_closable && !ledger.is_undecided));
+        let (txid, channels) = (tx.compute_txid(), self.are_closable(tx));
         let Some(&are_closable) = channels.iter().min() else { return true };
 
         let mut fundings = self.fundings.lock();

@@ -228,7 +228,12 @@ impl EcdsaChannelSigner for ClusterSigner {
         let params = convert::params(ldk_params).filter(|_| self.0.channel.id != KEYLESS).ok_or(())?;
         let commitment = convert::counterparty_commitment(tx, &params.funding);
         let (desk, collected): (_, Vec<_>) = (&self.0.desk, preimages(&inbound_preimages).collect());
+        let has_later_attempt =
+            collected.iter().any(|it| !desk.inbound.lock().waiting_for(&it.hash()).is_empty());
         desk.send_preimages(collected.iter().copied().chain(preimages(&outbound_preimages)));
+        if has_later_attempt {
+            desk.collecting.check_soon();
+        }
         if commitment.commitment.number > 0 {
             self.await_monitor(commitment.commitment.number)?;
         }

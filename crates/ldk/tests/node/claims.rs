@@ -337,13 +337,72 @@ pub fn a_refused_attempt_that_the_cluster_collects_is_named(cluster: &Arc<Cluste
 pub fn one_that_is_refunded_is_not(cluster: &Arc<Cluster>) -> Result<()> {
     let (mut world, path, payment, _) = refuse_an_attempt(cluster)?;
     pay_again_from_c(&mut world, &path.bc, &payment)?;
+    expect_refund(&mut world, &path.ab, &payment)
+}
+
+fn expect_refund(world: &mut Guarded, ab: &Hop, payment: &Payment) -> Result<()> {
     ensure!(world.keys_of_b("quorumwatch_unasked").len() == 1, "B has not noted A's attempt alone");
     world.connect_a()?;
     world.run_until("the refund", |world| {
         world.books.failed.contains(&payment.hash) && world.keys_of_b("quorumwatch_unasked").is_empty()
     })?;
     ensure!(!world.has_alarm(&payment.hash.to_string()), "B was told {:?}", world.b().notices);
+    ensure!(world.b().channel(ab.id)?.is_usable && !world.record(ab)?.is_closing(), "A's channel has closed");
     Ok(())
+}
+
+fn hold_again_from_c(world: &mut Guarded, bc: &Hop, payment: &Payment) -> Result<()> {
+    world.books.held.insert(payment.hash, false);
+    world.books.failed.remove(&payment.hash);
+    let hops = [(world.b().id(), bc, 500_000_000)];
+    payments::send_again(&world.c, &hops, world.b(), payment, payments::EXPIRY_BLOCKS)?;
+    world.run_until("C's attempt", |world| {
+        world.b().manager.process_pending_htlc_forwards();
+        world.books.held[&payment.hash]
+    })
+}
+
+/// B is replaced before A returns, so its flag must have gone too.
+pub fn collect_stops_no_refund_of_a_refused_attempt(cluster: &Arc<Cluster>) -> Result<()> {
+    let (mut world, path, payment, _) = refuse_an_attempt(cluster)?;
+    hold_again_from_c(&mut world, &path.bc, &payment)?;
+    world.b().signing.collect(payment.preimage);
+    world.b().claim(payment.preimage);
+    world.run_until("C's payment", |world| {
+        world.books.sent.contains(&payment.hash) && !world.has_htlcs(path.bc.id)
+    })?;
+    world.await_claims_of_b()?;
+    world.run_until("the flags", |world| world.store_of_b().has_saved_its_flags())?;
+    world.save_b()?;
+    world.replace_b()?;
+    expect_refund(&mut world, &path.ab, &payment)
+}
+
+/// A's return has LDK show the preimage again, which then goes to C's channel too.
+pub fn an_attempt_that_is_refused_after_the_claim_is_named(cluster: &Arc<Cluster>) -> Result<()> {
+    let mut world: Guarded = scene::start(cluster)?;
+    let path = world.open_path()?;
+    world.pay_c(&path.bc, 1_000_000)?;
+    let payment = hold_one(&mut world, &path.ab)?;
+    world.a.hang_up();
+    world.turn()?;
+    world.b().claim(payment.preimage);
+    world.run_until("B's report", |world| world.books.claimed.contains(&payment.hash))?;
+    world.books.claimed.remove(&payment.hash);
+    hold_again_from_c(&mut world, &path.bc, &payment)?;
+    let expiry = world.b().channel(path.bc.id)?.pending_inbound_htlcs[0].cltv_expiry;
+    world.c.hang_up();
+    world.turn()?;
+    world.b().manager.fail_htlc_backwards(&payment.hash);
+    world.b().manager.process_pending_htlc_forwards();
+    world.connect_a()?;
+    world.run_until("A's payment", |world| {
+        world.books.sent.contains(&payment.hash) && !world.has_htlcs(path.ab.id)
+    })?;
+    world.books.expects_closes = true;
+    world.mine(expiry - 18 - cluster.chain().tip()?.height)?;
+    let name = format!("500000000 msat that expires at {expiry} has the hash {}", payment.hash);
+    world.run_until("the alarm", |world| world.has_alarm(&name))
 }
 
 pub fn an_expired_attempt_bars_no_retry(cluster: &Arc<Cluster>) -> Result<()> {

@@ -306,6 +306,8 @@ fn main() -> Result<()> {
         claims::a_later_payment_with_a_collected_hash_is_refunded,
         claims::a_refused_attempt_that_the_cluster_collects_is_named,
         claims::one_that_is_refunded_is_not,
+        claims::collect_stops_no_refund_of_a_refused_attempt,
+        claims::an_attempt_that_is_refused_after_the_claim_is_named,
         claims::an_expired_attempt_bars_no_retry,
         store::a_failure_is_in_doubt_while_the_loop_stalls,
         openings::a_node_starts_after_a_funding_that_its_manager_has_not_sent,

@@ -134,10 +134,8 @@ fn take_the_funding(world: &mut Guarded) -> Result<Transaction> {
     let (b, started) = (world.b(), Instant::now());
     loop {
         ensure!(started.elapsed() < PATIENCE, "the funding never came");
-        let listed = pollster::block_on(world.cluster.observer().list_all());
-        let is_closable = listed.is_ok_and(|all| all.iter().any(|it| it.holder_number.is_some()));
         ensure!(b.send()?.is_empty(), "B has sent a funding that its saved manager still holds");
-        if let Some(funding) = b.host.outgoing.lock().pop_if(|_| is_closable) {
+        if let Some(funding) = b.host.outgoing.lock().pop_if(|tx| b.signing.can_close(tx)) {
             return Ok(funding);
         }
         thread::sleep(Duration::from_millis(1));
