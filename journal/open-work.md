@@ -12,7 +12,8 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 6. **Blackouts.** The window is no smaller. Not done: seed 91115084, LDK's images that repeat a forward, a check of the history in blackouts, and 100 blackouts.
 7. **Outcomes.** The simulator draws no shared hashes, and nobody else has judged its narrowed rule. Seven recorded loads ran, of ten.
 8. **Nodes and pools.** Not done: kills at each write of LDK's openings, batches and closes, a test that compiles the manual's LDK code, and 50 upgrades of a pool under faults. One ran, with none.
-9. **The tree.** Old formats are still read on the live paths. `forks.rs` and dated lives have no model, nor have the pool's change of wire version, revocation and the standby's fencing.
+9. **Fifteen stops and minor bugs** have just been given their files, and are not mended. Two of their tests are narrower than the bugs: those of a cell out of reach and of an archived backup.
+10. **The tree.** Old formats are still read on the live paths. `forks.rs` and dated lives have no model, nor have the pool's change of wire version, revocation and the standby's fencing.
 
 ## Gaps known from reading, with no test
 
@@ -34,11 +35,11 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 
 ## Not checked
 
-- **No tester:** the mends of what the testers of the fixes found, which are in the marks, the backup, the certificates, the insurance and both connectors. Nor the start that waits for an index, or the refusal of an order after a proof.
+- **No tester:** the mends of what the testers of the fixes found, which are in the marks, the backup, the certificates, the insurance and both connectors. Nor the start that waits for an index, or the refusal of an order after a proof. The last mend of `collect` has no mutant.
 - **Not seen to fail:** about 20 new tests, most of the pool and the certificates. About half of the new mutants were only checked to apply. The rules of the insurance were not modelled.
 - **Not run:** a pool's new unit under systemd, Core Lightning's upgrade from 0.6.0 and its scenes with LDK, and the replays beside 32 busy loops. Marks have met only SeaweedFS.
 - **Weaker, by second readers:** `silent_peers` has forwards where it had own payments. `an_announcement_does_not_overtake_channel_ready` takes the funding from a queue. The test of a pool's shutdown has one host and no images, though the whole scene passes with the unit's stop acted out. The history's test with a bad last byte never reaches the index.
-- **Changed, with no second reader:** the migration's test waits for the preimage after each start, where it looked once at the end. A removed node's test expects `Fenced` again, as in 0.7.0, since a refusal denied a saved step.
+- **Changed, with no second reader:** the migration's test waits for the preimage after each start, where it looked once at the end. A removed node's test expects `Fenced` again, as in 0.7.0, since a refusal denied a saved step. `so_it_does_under_a_new_cluster…` moves at the HTLC's expiry, since an earlier move is refused.
 - **A promise is narrower:** only a stop that exits with 0 leaves no window.
 - **Reproductions that still fail, by design:** a refused attempt's refund (an alarm comes instead), a crossed step (a limit with a bound), a removed node's refusal, and three whose set-ups the fixes outdate: a pool's shutdown, its hung bucket, and the manual's check on a new host. The recorder's checker still gives `may_settle` 3 blocks.
 
@@ -58,4 +59,6 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 | Penalties in waves, once | The machine was too slow for the scene's set-up |
 | The ledger's test, and one of a command's pipes | Faults of new changes, mended before they landed |
 | Six new or restaged scenes of LDK, the marks and salvage, at their first runs | Their set-ups |
+| Three LDK scenes, 6 of 30 runs at a load of 280 | [Seen](bugs/ldk-scenes-time-out-on-a-crowded-machine.md) |
+| The test of an offline renewal, 10 of 10 | It quoted a message that had changed |
 | The mutant `contested-image-stays-whole` | It survived a vacuous assertion, which is now strict |

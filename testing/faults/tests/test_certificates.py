@@ -235,7 +235,7 @@ def test_nor_does_one_that_reaches_no_replica(cluster: Cluster) -> None:
     must(cluster.folder, "certificates", "revoke", "node", "--yes")
     until(lambda: "stored on 5 of 5" in must(cluster.folder, "certificates", "list"), "the revocation")
     cluster.kill(*ALL)
-    assert "copy `revoked`" in must(backup, "certificates", "renew")
+    assert "append `revoked`" in must(backup, "certificates", "renew")
     cluster.start(*ALL)
     cluster.wait_until_ready()
     is_refused = refusals(backup / "node") > 0
