@@ -39,7 +39,7 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 - **Not seen to fail:** about 20 new tests, most of the pool and the certificates. About half of the new mutants were only checked to apply. The rules of the insurance were not modelled.
 - **Not run:** a pool's new unit under systemd, Core Lightning's upgrade from 0.6.0 and its scenes with LDK, and the replays beside 32 busy loops. Marks have met only SeaweedFS.
 - **Weaker, by second readers:** `silent_peers` has forwards where it had own payments. `an_announcement_does_not_overtake_channel_ready` takes the funding from a queue. The test of a pool's shutdown has one host and no images, though the whole scene passes with the unit's stop acted out. The history's test with a bad last byte never reaches the index.
-- **Changed, with no second reader:** the migration's test waits for the preimage after each start, where it looked once at the end. A removed node's test expects `Fenced` again, as in 0.7.0, since a refusal denied a saved step. `so_it_does_under_a_new_cluster…` moves at the HTLC's expiry, since an earlier move is refused.
+- **Changed, with no second reader:** the migration's test waits for the preimage after each start, where it looked once at the end. A removed node's test expects `Fenced` again, as in 0.7.0, since a refusal denied a saved step. `so_it_does_under_a_new_cluster…` moves at the HTLC's expiry, since an earlier move is refused. A stranded node's `[newest]` keeps the folder itself, since a copy is now refused in other words.
 - **A promise is narrower:** only a stop that exits with 0 leaves no window.
 - **Reproductions that still fail, by design:** a refused attempt's refund (an alarm comes instead), a crossed step (a limit with a bound), a removed node's refusal, and three whose set-ups the fixes outdate: a pool's shutdown, its hung bucket, and the manual's check on a new host. The recorder's checker still gives `may_settle` 3 blocks.
 
@@ -60,5 +60,5 @@ One page lists [every open bug](../docs/known-issues.md), worst first, and each 
 | The ledger's test, and one of a command's pipes | Faults of new changes, mended before they landed |
 | Six new or restaged scenes of LDK, the marks and salvage, at their first runs | Their set-ups |
 | Three LDK scenes, 6 of 30 runs at a load of 280 | [Seen](bugs/ldk-scenes-time-out-on-a-crowded-machine.md) |
-| The test of an offline renewal, 10 of 10 | It quoted a message that had changed |
+| The tests of an offline renewal and of a stranded node's newest folder, every time | One quoted a message that had changed, and the other staged a copy |
 | The mutant `contested-image-stays-whole` | It survived a vacuous assertion, which is now strict |

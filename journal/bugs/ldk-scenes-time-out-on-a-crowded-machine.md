@@ -13,6 +13,8 @@
 | `a_backup_does_not_fail_an_own_payment_that_a_pruned_channel_has_paid` | LDK to give the payment up | 2 of 6 | 0 of 4 |
 | `a_backup_from_the_middle_of_a_forward_refunds_nothing` | B to settle with A | 1 of 6 | 0 of 4 |
 
+At a load of about 90 each passed 8 of 8.
+
 **Cause.** Not known. In the first two B receives no HTLC, so that check has nothing to act on.
 
 **Left to try.** Repeat them under load with LDK's log on.

@@ -87,7 +87,9 @@ def test_it_gets_its_wallet_back_and_only_the_peers_close(cleanup: ExitStack, fo
     newest = restore_both(cln)
 
     if folder == "newest":
-        shutil.copy(router.folder / "newest" / NOTES, router.home / NOTES)
+        # A copy is not believed, so it is the folder itself.
+        shutil.rmtree((router.home / NOTES).parent)
+        (router.folder / "newest" / NOTES).parent.rename((router.home / NOTES).parent)
         require("the node's state is old" in router.refusal(), "it starts on an old database")
     elif folder == "new":
         (router.home / NOTES).unlink()
